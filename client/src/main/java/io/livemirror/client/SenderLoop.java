@@ -1,7 +1,7 @@
 package io.livemirror.client;
 
-import io.livemirror.protocol.ingest.DeliveryController;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.protocol.ingest.DeliveryController;
 import io.livemirror.protocol.ingest.Envelope;
 import io.livemirror.protocol.ingest.EpochSender;
 import io.livemirror.protocol.ingest.IngestMessage;
@@ -27,7 +27,7 @@ final class SenderLoop implements SenderNetwork {
 
     private final EventLoop eventLoop;
     private final Connector connector;
-private final DeliveryController deliveryController = new DeliveryController();
+    private final DeliveryController deliveryController = new DeliveryController();
     private final Map<Integer, String> advertisedAddresses = new ConcurrentHashMap<>();
 
     /** The addresses at which nodes have answered, which work also where the advertised ones do not, as behind a port mapping. */
@@ -70,9 +70,11 @@ private final DeliveryController deliveryController = new DeliveryController();
     }
 
     @Override
-public DeliveryController getDeliveryController() { return deliveryController; }
+    public DeliveryController getDeliveryController() {
+        return deliveryController;
+    }
 
-@Override
+    @Override
     public boolean isWritable(int nodeId) {
         NodeSession session = sessions.get(nodeId);
         return session != null && session.isWritable();

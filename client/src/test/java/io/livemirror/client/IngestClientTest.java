@@ -1,28 +1,30 @@
 package io.livemirror.client;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.atomic.AtomicInteger;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.protocol.ingest.IngestCodec;
+import io.livemirror.protocol.ingest.IngestMessage;
+import io.livemirror.protocol.transport.EventLoops;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.livemirror.protocol.transport.EventLoops;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetSocketAddress;
-import io.livemirror.protocol.ingest.IngestCodec;
-import io.livemirror.protocol.ingest.IngestMessage;
-import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.Map;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.netty.channel.embedded.EmbeddedChannel;
 
 class IngestClientTest {
-    private static final IngestMessage.Description DESCRIPTION = new IngestMessage.Description(List.of(), List.of(), Map.of());
+    private static final IngestMessage.Description DESCRIPTION =
+            new IngestMessage.Description(List.of(), List.of(), Map.of());
 
     private final EventLoopGroup eventLoops = EventLoops.create("test-server", 1);
     private final AtomicInteger requestCount = new AtomicInteger();
@@ -58,13 +60,18 @@ class IngestClientTest {
 
     /** Starts a server that closes the connection unless {@code isAnswered} accepts the request's number, counted from 1. */
     private IngestClient connectToServer(IntPredicate isAnswered) {
-        Channel listener = new ServerBootstrap().group(eventLoops).channel(NioServerSocketChannel.class)
+        Channel listener = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(NioServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel socket) {
                         socket.pipeline().addLast(IngestCodec.createForServer(), new RequestHandler(isAnswered));
                     }
-                }).bind("127.0.0.1", 0).syncUninterruptibly().channel();
+                })
+                .bind("127.0.0.1", 0)
+                .syncUninterruptibly()
+                .channel();
         // Loading the JSON codec takes seconds on a busy machine, which must not count against the client's timeout.
         EmbeddedChannel codec = new EmbeddedChannel(IngestCodec.createForClient());
         codec.writeOutbound(DESCRIPTION);

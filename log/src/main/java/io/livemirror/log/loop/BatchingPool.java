@@ -1,6 +1,7 @@
 package io.livemirror.log.loop;
 
 import io.livemirror.core.libc.TimeSlice;
+import io.livemirror.core.time.ChangeStage;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,8 +137,11 @@ public final class BatchingPool implements Executor, AutoCloseable {
             queuedTaskCount.decrementAndGet();
             long startNanos = System.nanoTime();
             task.action().run();
+            long durationNanos = System.nanoTime() - startNanos;
+            ChangeStage.REPLAY_QUEUE.recordDelay(startNanos - task.submitNanos());
+            ChangeStage.REPLAY_STEP.recordDelay(durationNanos);
             // A longer task needs one thread, however long it is. A lost update only drops a sample.
-            long taskNanos = Math.min(System.nanoTime() - startNanos, targetWaitNanos);
+            long taskNanos = Math.min(durationNanos, targetWaitNanos);
             long previousNanos = meanTaskNanos;
             meanTaskNanos = previousNanos + (taskNanos - previousNanos) / DURATION_SAMPLE_COUNT;
         }

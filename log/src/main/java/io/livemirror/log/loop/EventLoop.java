@@ -1,6 +1,7 @@
 package io.livemirror.log.loop;
 
 import io.livemirror.core.libc.TimeSlice;
+import io.livemirror.core.time.ChangeStage;
 import io.livemirror.protocol.transport.ChannelPoller;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -84,6 +85,7 @@ public final class EventLoop implements Executor, AutoCloseable {
                 long delayNanos = cycle.getAsLong();
                 long endNanos = System.nanoTime();
                 poller.flushMessages();
+                ChangeStage.LOG_CYCLE.recordDelay(System.nanoTime() - startNanos);
                 LockSupport.parkNanos(startNanos + minimumCycleNanos - System.nanoTime());
                 idle.set(true);
                 poller.receiveMessages(tasks.isEmpty() && !closed ? endNanos + delayNanos - System.nanoTime() : 0);

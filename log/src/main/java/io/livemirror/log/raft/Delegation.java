@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 final class Delegation {
     /** A member asks for relays once it has been behind a peer for this long without receiving an entry from the writer. */
     private static final long DIRECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-/** It asks this soon if its source waits for it, because one connection can stall while the others work. */
-private static final long URGENT_DIRECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
+    /** It asks this soon if its source waits for it, because one connection can stall while the others work. */
+    private static final long URGENT_DIRECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
 
     /** A member that neither serves nor leads needs notices only to free its window. */
     private static final long LAZY_NOTICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -212,25 +212,27 @@ private static final long URGENT_DIRECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.to
         }
         if (isBehind && !wasBehind) {
             behindStartNanos = node.getNowNanos();
-        } else if (isBehind && node.getNowNanos() - behindStartNanos > (isAwaited() ? URGENT_DIRECT_TIMEOUT_NANOS : DIRECT_TIMEOUT_NANOS)) {
+        } else if (isBehind
+                && node.getNowNanos() - behindStartNanos
+                        > (isAwaited() ? URGENT_DIRECT_TIMEOUT_NANOS : DIRECT_TIMEOUT_NANOS)) {
             isDirect = false;
         }
     }
 
     /** Returns whether the peers that have the next entry are no majority, or cannot serve it. */
-private boolean isAwaited() {
-    int aheadCount = 0;
-    boolean isServed = false;
-    for (Peer peer : peers) {
-        if (peer.lastIndex > log.getLastIndex() && peer.hasFlag(MemberFlags.CONFIRMED)) {
-            aheadCount++;
-            isServed |= peer.hasFlag(MemberFlags.SERVING);
+    private boolean isAwaited() {
+        int aheadCount = 0;
+        boolean isServed = false;
+        for (Peer peer : peers) {
+            if (peer.lastIndex > log.getLastIndex() && peer.hasFlag(MemberFlags.CONFIRMED)) {
+                aheadCount++;
+                isServed |= peer.hasFlag(MemberFlags.SERVING);
+            }
         }
+        return 2 * aheadCount <= peers.size() + 1 || !isServed;
     }
-    return 2 * aheadCount <= peers.size() + 1 || !isServed;
-}
 
-private void relayEntries(Peer peer) {
+    private void relayEntries(Peer peer) {
         int windowBytes = Math.min(group.getWindowBytes(), MAX_RELAY_BYTES);
         // The leader alone helps a follower that is far behind.
         if (peer.lastIndex < log.getSnapshot().index()

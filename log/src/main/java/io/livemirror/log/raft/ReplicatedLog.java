@@ -1,5 +1,6 @@
 package io.livemirror.log.raft;
 
+import io.livemirror.core.time.ChangeStage;
 import io.livemirror.log.wal.WalEnvironment;
 import io.livemirror.log.wal.WalRecord;
 import io.livemirror.log.wal.WriteAheadLog;
@@ -292,6 +293,7 @@ public final class ReplicatedLog implements Closeable {
     private final class DurabilityListener implements WriteAheadLog.Listener {
         @Override
         public void onWriteCompleted(long durationNanos) {
+            ChangeStage.LOG_WRITE.recordDelay(durationNanos);
             stallNanos += durationNanos >= MIN_STALL_NANOS ? durationNanos : 0;
         }
 

@@ -1,10 +1,10 @@
 package io.livemirror.protocol.ingest;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
 
 /**
  * Chooses which sources of one sending process use relayed delivery, which takes a third of the bandwidth of direct delivery
@@ -14,7 +14,7 @@ import java.util.Map;
  */
 public final class DeliveryController {
     private static final Logger LOGGER = LoggerFactory.getLogger(DeliveryController.class);
-    
+
     private static final int RANK_COUNT = 16;
     private static final long ROUND_MICROS = 100_000;
     private static final long CONGESTION_DELAY_MICROS = 15_000;
@@ -27,6 +27,7 @@ public final class DeliveryController {
     private static final long STEP_MICROS = 400_000;
     /** A congestion this soon after a rank has returned counts as its consequence. */
     private static final long TRIAL_MICROS = 5_000_000;
+
     private static final long MIN_BACKOFF_MICROS = 5_000_000;
     private static final long MAX_BACKOFF_MICROS = 320_000_000;
 
@@ -38,9 +39,9 @@ public final class DeliveryController {
     private long roundEndMicros = Long.MIN_VALUE;
     private long previousDelayMicros;
     private long roundBytes;
-private long meanRoundBytes;
-private long peakRoundBytes;
-private long backoffMicros;
+    private long meanRoundBytes;
+    private long peakRoundBytes;
+    private long backoffMicros;
     private long nextStepMicros;
     private long trialEndMicros = Long.MIN_VALUE;
 
@@ -51,9 +52,13 @@ private long backoffMicros;
     }
 
     /** Returns the rank of a new sender. The lowest ranks are relayed first. */
-int assignRank() { return Math.floorMod(senderCount.getAndIncrement(), RANK_COUNT); }
+    int assignRank() {
+        return Math.floorMod(senderCount.getAndIncrement(), RANK_COUNT);
+    }
 
-void recordItem(int byteCount) { roundBytes += byteCount; }
+    void recordItem(int byteCount) {
+        roundBytes += byteCount;
+    }
 
     boolean isRelayed(int rank) {
         return rank < relayedRankCount;
@@ -67,13 +72,14 @@ void recordItem(int byteCount) { roundBytes += byteCount; }
         }
         NodeDelay delay = delaysByNode.computeIfAbsent(nodeId, _ -> new NodeDelay());
         delay.baseRoundTripMicros = Math.min(delay.baseRoundTripMicros, roundTripMicros);
-        delay.minRoundTripMicros = delay.silentRoundCount > 0 ? roundTripMicros : Math.min(delay.minRoundTripMicros, roundTripMicros);
+        delay.minRoundTripMicros =
+                delay.silentRoundCount > 0 ? roundTripMicros : Math.min(delay.minRoundTripMicros, roundTripMicros);
         delay.silentRoundCount = 0;
     }
 
     private void finishRound(long nowMicros) {
         updateLoad(nowMicros);
-long delayMicros = computeMajorityDelay();
+        long delayMicros = computeMajorityDelay();
         delaysByNode.values().removeIf(delay -> ++delay.silentRoundCount > MAX_SILENT_ROUND_COUNT);
         delaysByNode.values().forEach(delay -> delay.baseRoundTripMicros += BASE_INCREASE_MICROS_PER_ROUND);
         boolean isDraining = delayMicros < previousDelayMicros - CONGESTION_DELAY_MICROS / 3;
@@ -88,30 +94,39 @@ long delayMicros = computeMajorityDelay();
             }
         } else if (isDraining) {
             congestedRoundCount = 0;
-        } else if ((++congestedRoundCount >= CONGESTED_ROUND_COUNT || nowMicros < trialEndMicros) && relayedRankCount < getRankCount()) {
+        } else if ((++congestedRoundCount >= CONGESTED_ROUND_COUNT || nowMicros < trialEndMicros)
+                && relayedRankCount < getRankCount()) {
             relayMoreRanks(nowMicros);
-            LOGGER.debug("Relaying {} of {} ranks of sources: messages to most nodes queue for {} ms", relayedRankCount, getRankCount(), delayMicros / 1_000);
+            LOGGER.debug(
+                    "Relaying {} of {} ranks of sources: messages to most nodes queue for {} ms",
+                    relayedRankCount,
+                    getRankCount(),
+                    delayMicros / 1_000);
         }
     }
 
     /** Ends the backoff when the load has halved, as after a bulk load. */
-private void updateLoad(long nowMicros) {
-    meanRoundBytes += (roundBytes - meanRoundBytes) / 8;
-    roundBytes = 0;
-    if (meanRoundBytes < peakRoundBytes / 2) {
-        peakRoundBytes = 0;
-        backoffMicros = MIN_BACKOFF_MICROS;
-        nextStepMicros = Math.min(nextStepMicros, nowMicros + STEP_MICROS);
+    private void updateLoad(long nowMicros) {
+        meanRoundBytes += (roundBytes - meanRoundBytes) / 8;
+        roundBytes = 0;
+        if (meanRoundBytes < peakRoundBytes / 2) {
+            peakRoundBytes = 0;
+            backoffMicros = MIN_BACKOFF_MICROS;
+            nextStepMicros = Math.min(nextStepMicros, nowMicros + STEP_MICROS);
+        }
+        peakRoundBytes = Math.max(peakRoundBytes, meanRoundBytes);
     }
-    peakRoundBytes = Math.max(peakRoundBytes, meanRoundBytes);
-}
 
-private int getRankCount() { return (int) Math.min(RANK_COUNT, senderCount.get()); }
+    private int getRankCount() {
+        return (int) Math.min(RANK_COUNT, senderCount.get());
+    }
 
-/** Returns the queueing delay that more than half of the nodes have. */
+    /** Returns the queueing delay that more than half of the nodes have. */
     private long computeMajorityDelay() {
         long[] delays = delaysByNode.values().stream()
-                .mapToLong(delay -> delay.minRoundTripMicros - delay.baseRoundTripMicros).sorted().toArray();
+                .mapToLong(delay -> delay.minRoundTripMicros - delay.baseRoundTripMicros)
+                .sorted()
+                .toArray();
         return delays.length < 2 ? 0 : delays[(delays.length - 1) / 2];
     }
 
@@ -124,8 +139,8 @@ private int getRankCount() { return (int) Math.min(RANK_COUNT, senderCount.get()
         trialEndMicros = Long.MIN_VALUE;
         nextStepMicros = nowMicros + backoffMicros;
         // The next round still has polls from before this change.
-congestedRoundCount = -1;
-relayedRankCount = Math.min(getRankCount(), relayedRankCount + rankIncrement);
+        congestedRoundCount = -1;
+        relayedRankCount = Math.min(getRankCount(), relayedRankCount + rankIncrement);
         rankIncrement = Math.min(RANK_COUNT, 2 * rankIncrement);
     }
 }

@@ -8,7 +8,6 @@ import java.util.function.Function;
 
 /** Numbers the items of one epoch, and delivers the unsaved ones to its members. */
 final class EpochDelivery {
-    
 
     /** The least time without progress after which the sender turns to the members that it has left out. */
     private static final long MIN_RELAY_TIMEOUT_MICROS = 16_000;
@@ -38,7 +37,6 @@ final class EpochDelivery {
         boolean isActive = true;
         long suspensionEndMicros = Long.MIN_VALUE;
         int windowBytes = Integer.MAX_VALUE;
-        
 
         Member(int nodeId) {
             this.nodeId = nodeId;
@@ -46,10 +44,7 @@ final class EpochDelivery {
     }
 
     EpochDelivery(
-            StreamMessage.Opened opened,
-            int rank,
-            SenderNetwork network,
-            Function<StreamMessage, Envelope> addresser) {
+            StreamMessage.Opened opened, int rank, SenderNetwork network, Function<StreamMessage, Envelope> addresser) {
         this.opened = opened;
         this.network = network;
         this.addresser = addresser;

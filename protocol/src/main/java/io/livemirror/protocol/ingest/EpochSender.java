@@ -63,7 +63,7 @@ public final class EpochSender {
         this.senderId = senderId;
         this.network = network;
         this.listener = listener;
-rank = network.getDeliveryController().assignRank();
+        rank = network.getDeliveryController().assignRank();
         nextPollMicros = network.getMicros();
         outageStartMicros = nextPollMicros;
     }

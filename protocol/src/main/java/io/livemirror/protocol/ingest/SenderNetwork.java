@@ -9,7 +9,7 @@ public interface SenderNetwork {
 
     List<Integer> getNodeIds();
 
-DeliveryController getDeliveryController();
+    DeliveryController getDeliveryController();
 
     /** Returns whether few bytes are queued for the node. A connection accepts many more, which covers a short stall. */
     boolean isWritable(int nodeId);

@@ -1,9 +1,10 @@
 package io.livemirror.protocol.ingest;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Drives the controller with a fluid model of one network interface that 32 sources share. */
 class DeliveryControllerTest {
@@ -11,7 +12,8 @@ class DeliveryControllerTest {
     private static final int NODE_COUNT = 6;
 
     private final DeliveryController controller = new DeliveryController();
-    private final int[] ranks = IntStream.range(0, 32).map(_ -> controller.assignRank()).toArray();
+    private final int[] ranks =
+            IntStream.range(0, 32).map(_ -> controller.assignRank()).toArray();
     private long nowMicros;
     private long queueMicros;
     private long slowNodeDelayMicros;
@@ -46,13 +48,16 @@ class DeliveryControllerTest {
     /** Returns the longest delay in microseconds, if one copy of all sources takes {@code copyShare} of the bandwidth. */
     private long measureLongestQueue(double copyShare, int durationSeconds) {
         long longestMicros = 0;
-        for (long endMicros = nowMicros + durationSeconds * 1_000_000L; nowMicros < endMicros; nowMicros += STEP_MICROS) {
+        for (long endMicros = nowMicros + durationSeconds * 1_000_000L;
+                nowMicros < endMicros;
+                nowMicros += STEP_MICROS) {
             double copyCount = 3 - 2.0 * countRelayedSources() / ranks.length;
             queueMicros = Math.max(0, queueMicros + (long) ((copyCount * copyShare - 1) * STEP_MICROS));
             longestMicros = Math.max(longestMicros, queueMicros);
             controller.recordItem((int) (copyShare * STEP_MICROS));
             for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-                controller.recordRoundTrip(nodeId, 2_000 + queueMicros + (nodeId <= 2 ? slowNodeDelayMicros : 0), nowMicros);
+                controller.recordRoundTrip(
+                        nodeId, 2_000 + queueMicros + (nodeId <= 2 ? slowNodeDelayMicros : 0), nowMicros);
             }
         }
         return longestMicros;

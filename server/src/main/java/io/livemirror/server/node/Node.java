@@ -144,6 +144,7 @@ final class Node {
                 catalogs,
                 storage,
                 fatalErrorHandler));
+        addService(new DelayMonitor());
         host.setDiskSpaceCheck(() -> diskSpace.hasRoomFor(DiskSpace.Use.CHANGES));
         LOGGER.info("Recovered {} MiB of log", host.getLogBytes() >> 20);
         QueryService queries = addService(QueryService.start(

@@ -1,8 +1,8 @@
 package io.livemirror.server.node;
 
-import io.livemirror.storage.memory.HeapPages;
 import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.server.config.MemoryLayout;
+import io.livemirror.storage.memory.HeapPages;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +32,7 @@ public final class NodeLauncher {
                 "@" + home.resolve("bin/jvm.options"),
                 "@" + home.resolve("bin/node.options"),
                 "-Xms" + (HeapPages.computeInitialBytes(memory.heapBytes()) >> 20) + "m",
-"-XX:-ZUncommit",
+                "-XX:-ZUncommit",
                 "-Xmx" + (memory.heapBytes() >> 20) + "m",
                 "-XX:SoftMaxHeapSize=" + (long) (HeapGuard.MAX_USED_FRACTION * (memory.heapBytes() >> 20)) + "m",
                 "-XX:MaxDirectMemorySize=" + ((memory.networkBytes() + memory.storageBytes()) >> 20) + "m"));

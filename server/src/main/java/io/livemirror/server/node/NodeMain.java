@@ -27,9 +27,9 @@ public final class NodeMain {
             NodeConfig config = NodeConfig.read(Path.of(System.getProperty(NodeLauncher.CONFIG_PROPERTY)));
             NativeAllocator.setReleaseThreshold(MemoryLayout.computeReleaseThresholdBytes(config.memoryBytes()));
             HeapPages.allocateHeap();
-Node node = Node.start(config, NodeMain::haltAfter);
+            Node node = Node.start(config, NodeMain::haltAfter);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-            
+
             LOGGER.info(
                     "Node {} {} {}",
                     config.node().id(),

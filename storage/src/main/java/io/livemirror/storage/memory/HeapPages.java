@@ -1,17 +1,17 @@
 package io.livemirror.storage.memory;
 
+import io.livemirror.core.memory.NativeMemory;
+import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.lang.foreign.MemorySegment;
-import io.livemirror.core.memory.NativeMemory;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 
 /**
  * Allocates the memory of a large Java heap in huge pages, on all cores. ZGC keeps its heap in a shared memory file, which it
@@ -27,6 +27,7 @@ public final class HeapPages {
     private static final long CHUNK_BYTES = 64 << 20;
     /** A node with a smaller heap is not limited by replay, and is often one of many that start on one machine. */
     private static final long MIN_HEAP_BYTES = 2000L << 20;
+
     private static final long INITIAL_HEAP_BYTES = 64 << 20;
 
     private HeapPages() {}
@@ -55,7 +56,8 @@ public final class HeapPages {
     static void allocateFile(Path path) throws IOException {
         try (FileChannel file = FileChannel.open(path);
                 Arena arena = Arena.ofShared();
-                ExecutorService executor = Executors.newFixedThreadPool(Math.min(Runtime.getRuntime().availableProcessors(), 16))) {
+                ExecutorService executor = Executors.newFixedThreadPool(
+                        Math.min(Runtime.getRuntime().availableProcessors(), 16))) {
             MemorySegment memory = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
             for (long offset = 0; offset < memory.byteSize(); offset += CHUNK_BYTES) {
                 MemorySegment chunk = memory.asSlice(offset, Math.min(CHUNK_BYTES, memory.byteSize() - offset));

@@ -45,7 +45,9 @@ public final class Benchmark {
     public Report runBenchmark() throws IOException, SQLException, InterruptedException {
         report.putFigure("scenario", settings.scenario().toString());
         History history = recordHistory();
-if (settings.historyFile() != null) { history.writeFile(settings.historyFile()); }
+        if (settings.historyFile() != null) {
+            history.writeFile(settings.historyFile());
+        }
         if (cluster != null) {
             // The oracle gets the nodes' processors and memory.
             cluster.close();

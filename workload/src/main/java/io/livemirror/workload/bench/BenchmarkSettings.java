@@ -1,9 +1,9 @@
 package io.livemirror.workload.bench;
 
-import java.nio.file.Path;
 import io.livemirror.workload.driver.QueryMix;
 import io.livemirror.workload.generator.InjectedDefect;
 import io.livemirror.workload.model.Workload;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,4 +28,5 @@ public record BenchmarkSettings(
         long memoryLimitBytes,
         @Nullable InjectedDefect defect,
         List<Integer> sourceIndexes,
-        long startMicros, @Nullable Path historyFile) {}
+        long startMicros,
+        @Nullable Path historyFile) {}

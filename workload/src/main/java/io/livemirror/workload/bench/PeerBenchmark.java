@@ -114,7 +114,8 @@ public final class PeerBenchmark {
                     probes.add(new Observation(
                             QueryTemplate.PROBE,
                             0,
-                            0, 0,
+                            0,
+                            0,
                             0,
                             scheduledMicros,
                             sentMicros,

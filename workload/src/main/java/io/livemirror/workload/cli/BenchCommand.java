@@ -1,6 +1,5 @@
 package io.livemirror.workload.cli;
 
-import java.nio.file.Path;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.workload.bench.Benchmark;
 import io.livemirror.workload.bench.BenchmarkSettings;
@@ -17,6 +16,7 @@ import io.livemirror.workload.peer.DuckDbPeer;
 import io.livemirror.workload.peer.Peer;
 import io.livemirror.workload.peer.PostgresPeer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,10 +75,14 @@ public final class BenchCommand extends MeasurementCommand {
             description = "The number of connections that apply changes to PostgreSQL.")
     int peerConnectionCount = 16;
 
-    @Option(names = "--history", paramLabel = "FILE", description = "Writes the times, gateway and result of every query to FILE, as gzip-compressed JSON.")
-@Nullable Path historyFile;
+    @Option(
+            names = "--history",
+            paramLabel = "FILE",
+            description = "Writes the times, gateway and result of every query to FILE, as gzip-compressed JSON.")
+    @Nullable
+    Path historyFile;
 
-@Mixin
+    @Mixin
     WorkloadOptions workloadOptions = new WorkloadOptions(1_800_000, 200_000_000);
 
     @Override
@@ -140,6 +144,7 @@ public final class BenchCommand extends MeasurementCommand {
                 memoryLimitBytes,
                 defect,
                 workloadOptions.listSourceIndexes(),
-                workloadOptions.getStartMicros(), historyFile);
+                workloadOptions.getStartMicros(),
+                historyFile);
     }
 }

@@ -89,7 +89,7 @@ public final class QuerySession implements AutoCloseable {
             QueryTemplate template, long parameter, long scheduledMicros, boolean isSampled, RowFetcher fetcher) {
         WorkloadQuery query = template.createQuery(parameter);
         int gatewayIndex = Math.floorMod(nodeIndex, endpoints.sqlAddresses().size());
-long sentMicros = Timestamps.getCurrentMicros();
+        long sentMicros = Timestamps.getCurrentMicros();
         Observation.Answer answer = null;
         SQLException failure = null;
         try {
@@ -110,7 +110,8 @@ long sentMicros = Timestamps.getCurrentMicros();
         return new Observation(
                 template,
                 parameter,
-                connectionId, gatewayIndex,
+                connectionId,
+                gatewayIndex,
                 Timestamps.toMicros(settings.maxStaleness()),
                 scheduledMicros,
                 sentMicros,

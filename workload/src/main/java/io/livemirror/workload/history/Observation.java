@@ -19,7 +19,7 @@ public record Observation(
         QueryTemplate template,
         long parameter,
         int connectionId,
-int nodeIndex,
+        int nodeIndex,
         long maxStalenessMicros,
         long scheduledMicros,
         long sentMicros,

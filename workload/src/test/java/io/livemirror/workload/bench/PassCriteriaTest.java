@@ -39,7 +39,8 @@ class PassCriteriaTest {
                 new Observation(
                         QueryTemplate.STUCK_PARCELS,
                         0,
-                        0, 0,
+                        0,
+                        0,
                         50_000,
                         0,
                         0,
@@ -76,7 +77,8 @@ class PassCriteriaTest {
         return new Observation(
                 template,
                 0,
-                0, 0,
+                0,
+                0,
                 0,
                 micros,
                 micros,

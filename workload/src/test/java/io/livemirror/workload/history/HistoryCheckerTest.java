@@ -123,7 +123,8 @@ class HistoryCheckerTest {
         return new Observation(
                 QueryTemplate.TOP_PARCELS,
                 0,
-                1, 0,
+                1,
+                0,
                 maxStalenessMicros,
                 sentMicros,
                 sentMicros,
@@ -143,7 +144,8 @@ class HistoryCheckerTest {
         return new Observation(
                 template,
                 parameter,
-                connectionId, 0,
+                connectionId,
+                0,
                 0,
                 micros,
                 micros,

@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.SenderLink;
 import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.core.time.ChangeStage;
 import io.livemirror.protocol.ingest.Envelope;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.ingest.StreamMessage;
@@ -30,9 +31,9 @@ public final class IncomingMessage {
         this.link = link;
         this.envelope = envelope;
         if (envelope.message() instanceof StreamMessage.Item item && item.kind() == StreamMessage.Item.BATCH) {
-            long numberedMicros = Math.min(
-                    item.numberedMicros() + clockOffsetMicros,
-                    environment.clock().getMicros());
+            long nowMicros = environment.clock().getMicros();
+            long numberedMicros = Math.min(item.numberedMicros() + clockOffsetMicros, nowMicros);
+            ChangeStage.DELIVERY.recordDelay(1_000 * (nowMicros - numberedMicros), envelope.sourceId());
             batch = new IncomingBatch(item.bytes(), SenderPosition.NONE, numberedMicros);
             batch.validateIfSmall(environment.catalogs().getCatalog(), keepsDecoded);
         } else {

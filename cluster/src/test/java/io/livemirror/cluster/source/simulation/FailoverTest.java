@@ -88,16 +88,16 @@ class FailoverTest {
     }
 
     @Test
-void stalledConnectionIsBypassedWhileAMemberIsDown() {
-    logFollower.kill();
-    for (SimulatedNode stalled : List.of(servingFollower, leader)) {
-        sender.client.stallConnection(stalled.id, 200 * Scheduler.MILLISECOND);
+    void stalledConnectionIsBypassedWhileAMemberIsDown() {
+        logFollower.kill();
+        for (SimulatedNode stalled : List.of(servingFollower, leader)) {
+            sender.client.stallConnection(stalled.id, 200 * Scheduler.MILLISECOND);
 
-        assertThat(measureMaximumLagMillis(leader)).isLessThan(50);
+            assertThat(measureMaximumLagMillis(leader)).isLessThan(50);
+        }
     }
-}
 
-@Test
+    @Test
     void senderWithoutBandwidthForThreeCopiesRelaysAndStillHidesAStall() {
         sender.client.itemNanos = 3 * Scheduler.MILLISECOND / 2;
         scheduler.runFor(45 * Scheduler.SECOND);
@@ -296,13 +296,16 @@ void stalledConnectionIsBypassedWhileAMemberIsDown() {
         cluster.checkConvergence();
     }
 
-    private long measureMaximumLagMillis() { return measureMaximumLagMillis(logFollower); }
+    private long measureMaximumLagMillis() {
+        return measureMaximumLagMillis(logFollower);
+    }
 
-private long measureMaximumLagMillis(SimulatedNode gateway) {
+    private long measureMaximumLagMillis(SimulatedNode gateway) {
         long maximumMicros = 0;
         for (int sampleIndex = 0; sampleIndex < 600; sampleIndex++) {
             scheduler.runFor(5 * Scheduler.MILLISECOND);
-            long snapshotMicros = cluster.snapshotChecker.chooseSnapshot(gateway); maximumMicros = Math.max(maximumMicros, scheduler.getWallMicros() - snapshotMicros);
+            long snapshotMicros = cluster.snapshotChecker.chooseSnapshot(gateway);
+            maximumMicros = Math.max(maximumMicros, scheduler.getWallMicros() - snapshotMicros);
         }
         return maximumMicros / 1_000;
     }

@@ -1,10 +1,10 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.protocol.ingest.DeliveryController;
 import io.livemirror.cluster.source.SenderLink;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.change.BatchPart;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
+import io.livemirror.protocol.ingest.DeliveryController;
 import io.livemirror.protocol.ingest.Envelope;
 import io.livemirror.protocol.ingest.EpochSender;
 import io.livemirror.protocol.ingest.IngestMessage;
@@ -41,7 +41,7 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final int sourceId;
-private final DeliveryController deliveryController = new DeliveryController();
+    private final DeliveryController deliveryController = new DeliveryController();
     private final Map<Integer, Link> links = new TreeMap<>();
     private EpochSender sender;
     private boolean isKilled;
@@ -88,11 +88,11 @@ private final DeliveryController deliveryController = new DeliveryController();
     }
 
     /** Holds back the messages to a node for {@code durationNanos}. */
-void stallConnection(int nodeId, long durationNanos) {
-    links.get(nodeId).requestNanos = scheduler.getNowNanos() + durationNanos;
-}
+    void stallConnection(int nodeId, long durationNanos) {
+        links.get(nodeId).requestNanos = scheduler.getNowNanos() + durationNanos;
+    }
 
-/** Sends a message that the sender has not chosen to send. */
+    /** Sends a message that the sender has not chosen to send. */
     void injectMessage(int nodeId, StreamMessage message) {
         trySend(nodeId, new Envelope(sourceId, sender.getSenderId(), message));
     }
@@ -108,9 +108,11 @@ void stallConnection(int nodeId, long durationNanos) {
     }
 
     @Override
-public DeliveryController getDeliveryController() { return deliveryController; }
+    public DeliveryController getDeliveryController() {
+        return deliveryController;
+    }
 
-@Override
+    @Override
     public boolean isWritable(int nodeId) {
         return interfaceFreeNanos < scheduler.getNowNanos() + 300 * Scheduler.MILLISECOND;
     }
