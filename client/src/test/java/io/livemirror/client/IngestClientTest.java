@@ -75,7 +75,7 @@ class IngestClientTest {
         // Loading the JSON codec takes seconds on a busy machine, which must not count against the client's timeout.
         EmbeddedChannel codec = new EmbeddedChannel(IngestCodec.createForClient());
         codec.writeOutbound(DESCRIPTION);
-        codec.writeInbound((Object) codec.readOutbound());
+        codec.writeInbound(codec.outboundMessages().remove());
         return IngestClient.connect(List.of("127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort()));
     }
 
