@@ -42,8 +42,15 @@ public final class IdleCores {
                 .toList();
     }
 
-    /** Returns the idle share of the cores since the last call, or 0 if the OS does not report it. */
-    double measureIdleFraction(long elapsedNanos) {
+    int getCoreCount() {
+        return coreCount;
+    }
+
+    /** Returns the mean number of idle cores since the last call, or all cores if the OS does not report it. */
+    double measureIdleCores(long elapsedNanos) {
+        if (cpuNames.isEmpty()) {
+            return coreCount;
+        }
         long idleNanos = 0;
         for (String line : readLines(STATISTICS_FILE)) {
             String[] fields = line.split(" ", IO_WAIT_FIELD_INDEX + 2);
@@ -60,7 +67,7 @@ public final class IdleCores {
                 1 - (processNanos - previousProcessNanos) / capacityNanos);
         previousIdleNanos = idleNanos;
         previousProcessNanos = processNanos;
-        return fraction;
+        return fraction * coreCount;
     }
 
     private static List<String> readLines(Path file) {

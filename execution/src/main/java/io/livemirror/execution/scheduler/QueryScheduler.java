@@ -17,13 +17,16 @@ import java.util.concurrent.atomic.AtomicInteger;
  * many slots as its {@link SlotThrottle} finds idle cores for.
  */
 public final class QueryScheduler implements AutoCloseable {
-    /** With fewer slots, short queries time out whenever other work, such as the JIT compiler, fills the cores. */
-    private static final int MIN_FOREGROUND_SLOT_DIVISOR = 2;
+    /** The share of the cores that a pool leaves idle. The background leaves more, so it shrinks first. */
+    private static final double FOREGROUND_HEADROOM = 0.17;
 
-    /** A small node keeps these: with fewer, every short query waits for one that the OS has descheduled. */
-    private static final int MIN_FOREGROUND_SLOT_COUNT = 4;
+    private static final double BACKGROUND_HEADROOM = 0.22;
 
-    private static final int MIN_BACKGROUND_SLOT_DIVISOR = 4;
+    /** At any load, a pool gets this share of the cores, and at least its minimum below. */
+    private static final double GUARANTEED_SHARE = 1.0 / 16;
+
+    private static final double MIN_FOREGROUND_CORES = 2;
+    private static final double MIN_BACKGROUND_CORES = 1.5;
     /** Less replay than this needs no idle core. Throttling for it would only make nodes that share a machine yield to each other's scans. */
     private static final double MIN_PROTECTED_REPLAY_CORES = 0.05;
 
@@ -61,12 +64,17 @@ public final class QueryScheduler implements AutoCloseable {
     public QueryScheduler(int slotCount, MemoryPool memory) {
         this.memory = memory;
         this.slotCount = slotCount;
-        int minForegroundCount =
-                Math.max(MIN_FOREGROUND_SLOT_COUNT, Math.ceilDiv(slotCount, MIN_FOREGROUND_SLOT_DIVISOR));
-        foreground = new SlotPool(slotCount, Math.min(slotCount, minForegroundCount), this::startThread);
-        background = new SlotPool(slotCount, Math.ceilDiv(slotCount, MIN_BACKGROUND_SLOT_DIVISOR), this::startThread);
+        foreground = createPool(MIN_FOREGROUND_CORES, FOREGROUND_HEADROOM, true);
+        background = createPool(MIN_BACKGROUND_CORES, BACKGROUND_HEADROOM, false);
         suspendedMemory = memory.createChild(memory.getLimitBytes() / 2);
         threadStarter.prestartCoreThread();
+    }
+
+    private SlotPool createPool(double minCores, double headroomShare, boolean allowsBursts) {
+        int coreCount = idleCores.getCoreCount();
+        SlotThrottle throttle = new SlotThrottle(
+                slotCount, Math.max(minCores, GUARANTEED_SHARE * coreCount), headroomShare * coreCount, allowsBursts);
+        return new SlotPool(slotCount, throttle, this::startThread);
     }
 
     /** Returns the scheduling state of a new query or fragment. */
@@ -82,15 +90,15 @@ public final class QueryScheduler implements AutoCloseable {
     public void adjustSlotCounts(long replayCpuNanos) {
         long elapsedNanos = System.nanoTime() - adjustedNanos;
         adjustedNanos += elapsedNanos;
-        double idleFraction = idleCores.measureIdleFraction(elapsedNanos);
+        double idleCoreCount = idleCores.measureIdleCores(elapsedNanos);
         boolean isReplaying =
                 replayCpuNanos - previousReplayCpuNanos > MIN_PROTECTED_REPLAY_CORES * (double) elapsedNanos;
         previousReplayCpuNanos = replayCpuNanos;
         idleReplayNanos = isReplaying ? 0 : idleReplayNanos + elapsedNanos;
         for (SlotPool pool : List.of(foreground, background)) {
-            int throttledCount = pool.throttle.computeSlotCount(pool.getSlotCount(), elapsedNanos, idleFraction);
+            int throttledCount = pool.throttle.computeSlotCount(pool.getSlotCount(), pool.getWaitingCount() > 0, elapsedNanos, idleCoreCount);
             pool.setSlotCount(
-                    pool == background && idleReplayNanos >= MIN_IDLE_REPLAY_NANOS ? slotCount : throttledCount);
+                    idleReplayNanos >= MIN_IDLE_REPLAY_NANOS ? slotCount : throttledCount);
         }
     }
 

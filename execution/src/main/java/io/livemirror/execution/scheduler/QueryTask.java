@@ -60,6 +60,7 @@ public final class QueryTask {
     private final List<Thread> waitingThreads = new ArrayList<>();
     // Only the task's first thread uses this list, before any other exists.
     private final List<ParallelLoop> serialLoops = new ArrayList<>();
+    private volatile boolean hasClient;
     private volatile boolean isParallel;
     private volatile boolean hasSmallInput;
     private volatile boolean isStreaming;
@@ -84,6 +85,7 @@ public final class QueryTask {
 
     /** Runs {@code body} on a query thread, once per task. It runs even if the task is cancelled first. */
     public void start(Runnable body) {
+        hasClient = true;
         scheduler.foreground.submitBody(this, body);
     }
 
@@ -283,6 +285,11 @@ public final class QueryTask {
     private @Nullable RuntimeException findStopCause() {
         ParallelLoop loop = QueryThread.getCurrent().currentLoop;
         return cancellation != null || loop == null ? cancellation : loop.findFailure();
+    }
+
+    /** Returns whether the task is still on one thread, or reads only small tables and is short. */
+    boolean isTiny() {
+        return hasClient && (!isParallel || (hasSmallInput && isShort()));
     }
 
     /** Returns whether the task has used so little CPU time that it may compete with replay. */

@@ -11,7 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
+
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,8 +23,7 @@ final class QueryThread extends Thread implements IoClass.Provider {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
     private static final long STACK_BYTES = 8 << 20;
-    /** The CPU time between reports to the throttle, each of which reads a file. */
-    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    
 
     /** The pool whose slot this thread holds or waits for. */
     SlotPool pool;
@@ -36,8 +35,7 @@ final class QueryThread extends Thread implements IoClass.Provider {
     long cancellableRunNanos;
 
     private long accountedCpuNanos;
-    private long reportedCpuNanos;
-    private long reportedWaitNanos;
+    
     /** The innermost loop whose item this thread is processing. */
     @Nullable
     ParallelLoop currentLoop;
@@ -104,8 +102,7 @@ final class QueryThread extends Thread implements IoClass.Provider {
         pool = scheduler.background;
         TimeSlice.DEFAULT.applyToCurrentThread();
         ThreadPriority.lowerCurrentThread();
-        reportedCpuNanos = accountedCpuNanos;
-        reportedWaitNanos = RunQueueClock.readWaitNanos();
+        
     }
 
     void startTimeSlice() {
@@ -122,12 +119,7 @@ final class QueryThread extends Thread implements IoClass.Provider {
         accountedNanos = nowNanos;
         long previousNanos = accountedCpuNanos;
         accountedCpuNanos = THREADS.getCurrentThreadCpuTime();
-        if (accountedCpuNanos - reportedCpuNanos >= REPORT_INTERVAL_NANOS) {
-            long waitNanos = Math.max(reportedWaitNanos, RunQueueClock.readWaitNanos());
-            pool.throttle.recordUsage(accountedCpuNanos - reportedCpuNanos, waitNanos - reportedWaitNanos);
-            reportedCpuNanos = accountedCpuNanos;
-            reportedWaitNanos = waitNanos;
-        }
+        pool.throttle.recordUsage(accountedCpuNanos - previousNanos);
         return Math.min(elapsedNanos, accountedCpuNanos - previousNanos);
     }
 

@@ -18,7 +18,11 @@ final class SlotPool {
     private static final int MAX_IDLE_THREADS_PER_SLOT = 4;
     private static final long IDLE_THREAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** A throttled pool lends this many more slots to tiny tasks, so that they never wait for the end of a morsel. */
+    private static final int TINY_TASK_SLOT_COUNT = 4;
+
     final SlotThrottle throttle;
+    private final int maxSlotCount;
 
     private final int maxIdleThreadCount;
     private final Consumer<SlotRequest> threadFactory;
@@ -27,7 +31,7 @@ final class SlotPool {
     // Last in, first out: the most recently used thread has the warmest cache, and surplus threads time out.
     private final Deque<QueryThread> idleThreads = new ArrayDeque<>();
     private volatile int slotCount;
-    /** Negative after the slot count was lowered, until enough threads have yielded. */
+    /** Negative after the slot count was lowered or a slot was lent, until enough threads have yielded. */
     private volatile int freeSlotCount;
 
     private volatile @Nullable SlotRequest firstRequest;
@@ -35,11 +39,12 @@ final class SlotPool {
     private volatile boolean isClosed;
 
     /** {@code threadFactory} starts a thread for a request that has a slot. */
-    SlotPool(int slotCount, int minSlotCount, Consumer<SlotRequest> threadFactory) {
+    SlotPool(int slotCount, SlotThrottle throttle, Consumer<SlotRequest> threadFactory) {
         this.slotCount = slotCount;
         this.threadFactory = threadFactory;
         freeSlotCount = slotCount;
-        throttle = new SlotThrottle(minSlotCount, slotCount);
+        this.throttle = throttle;
+        maxSlotCount = slotCount;
         maxIdleThreadCount = MAX_IDLE_THREADS_PER_SLOT * slotCount;
     }
 
@@ -111,8 +116,8 @@ final class SlotPool {
 
     /** Returns whether {@code thread} must give up its slot, because it was removed or a more urgent request waits. */
     boolean isSlotRequested(QueryTask task, QueryThread thread, long nowNanos) {
-        if (freeSlotCount < 0) {
-            return true;
+        if (countFreeSlots(task) < 0) {
+ return true;
         }
         SlotRequest first = firstRequest;
         if (first == null || first.task == task) {
@@ -175,7 +180,7 @@ final class SlotPool {
     }
 
     private synchronized boolean takeSlotOrEnqueue(SlotRequest request) {
-        if (freeSlotCount > 0) {
+        if (countFreeSlots(request.task) > 0 ) {
             freeSlotCount = freeSlotCount - 1;
             return true;
         }
@@ -185,7 +190,7 @@ final class SlotPool {
     }
 
     private synchronized @Nullable SlotRequest pollRequestOrFreeSlot() {
-        if (requests.isEmpty() || freeSlotCount < 0) {
+        if (requests.isEmpty() || countFreeSlots(requests.element().task) < 0) {
             freeSlotCount = freeSlotCount + 1;
             return null;
         }
@@ -193,6 +198,12 @@ final class SlotPool {
         publishQueue();
         return next;
     }
+
+    private int countFreeSlots(QueryTask task) {
+        return freeSlotCount + (task.isTiny() ? Math.min(TINY_TASK_SLOT_COUNT, maxSlotCount - slotCount) : 0);
+    }
+
+    
 
     private void publishQueue() {
         firstRequest = requests.peek();

@@ -171,24 +171,45 @@ final class QuerySchedulerTest {
     }
 
     @Test
-    void throttleRemovesSlotsWhileThreadsWaitForCoresAndRestoresThem() {
-        SlotThrottle throttle = new SlotThrottle(4, 16);
-        List<Integer> slotCounts = new ArrayList<>(List.of(16));
-        for (int tick = 0; tick < 9; tick++) {
-            int slotCount = slotCounts.getLast();
-            throttle.recordUsage(60L * slotCount, tick < 7 ? 40L * slotCount : 1);
-            slotCounts.add(throttle.computeSlotCount(slotCount, 100, 0));
-        }
-        assertThat(slotCounts).containsExactly(16, 12, 9, 7, 5, 4, 4, 4, 5, 6);
+    void throttleShrinksAtOnceAndGrowsByOneSlot() {
+        SlotThrottle throttle = new SlotThrottle(16, 2, 4, false);
+        assertThat(computeSlotCount(throttle, 16, 16, 0)).isEqualTo(12);
+        assertThat(computeSlotCount(throttle, 12, 12, 4)).isEqualTo(12);
+        assertThat(computeSlotCount(throttle, 12, 12, 9)).isEqualTo(13);
+        assertThat(computeSlotCount(throttle, 16, 16, 9)).isEqualTo(16);
     }
 
     @Test
-    void throttleKeepsSlotsWhileThePoolOrTheMachineIsIdle() {
-        SlotThrottle throttle = new SlotThrottle(4, 16);
-        throttle.recordUsage(50, 50);
-        assertThat(throttle.computeSlotCount(16, 100, 0)).isEqualTo(16);
-        throttle.recordUsage(800, 800);
-        assertThat(throttle.computeSlotCount(16, 100, 0.3)).isEqualTo(16);
+    void throttleAddsSlotsOnSaturatedMachineUntilPoolGetsItsGuaranteedCores() {
+        SlotThrottle throttle = new SlotThrottle(16, 2, 4, false);
+        int slotCount = 2;
+        for (int tick = 0; tick < 20; tick++) {
+            slotCount = computeSlotCount(throttle, slotCount, 0.25 * slotCount, 0);
+        }
+        assertThat(slotCount).isEqualTo(8);
+    }
+
+    @Test
+    void unusedPoolHasTheIdleCoresUnlessItAllowsBursts() {
+        assertThat(new SlotThrottle(16, 2, 4, false).computeSlotCount(16, false, 100, 10)).isEqualTo(6);
+        assertThat(new SlotThrottle(16, 2, 4, true).computeSlotCount(16, false, 100, 0)).isEqualTo(16);
+    }
+
+    private static int computeSlotCount(SlotThrottle throttle, int slotCount, double usedCores, double idleCores) {
+        throttle.recordUsage((long) (100 * usedCores));
+        return throttle.computeSlotCount(slotCount, true, 100, idleCores);
+    }
+
+    /** The dashboard keeps the only slot of the throttled pool, because it never yields. */
+    @Test
+    void tinyQueryDoesNotWaitForThrottledPool() {
+        try (QueryScheduler scheduler = new QueryScheduler(4, memory)) {
+            scheduler.foreground.setSlotCount(1);
+            CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+            scheduler.createTask(true).start(mayEnd::join);
+            scheduler.createTask(false).start(() -> mayEnd.complete(null));
+            assertThat(mayEnd).succeedsWithin(Duration.ofSeconds(30));
+        }
     }
 
     @Test
