@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** The Prometheus metrics of one node. They are read from its services at each scrape, so the data path pays nothing. */
@@ -42,8 +43,21 @@ final class NodeMetrics {
     private final QueryService gateway;
     private final SqlService sql;
     private final long memoryLimitBytes;
-    private final List<Meter> sampledMeters = new ArrayList<>();
+    private final Map<SampleKey, Sample> samples = new HashMap<>();
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    private record SampleKey(String name, Tags tags) {}
+
+    /** A meter stays registered while scrapes sample it, because removing one visits all the others. */
+    private static final class Sample {
+        final Meter meter;
+        double value;
+        boolean isCurrent;
+
+        Sample(Function<Sample, Meter> meterFactory) {
+            meter = meterFactory.apply(this);
+        }
+    }
 
     NodeMetrics(
             CatalogService catalogs,
@@ -64,8 +78,7 @@ final class NodeMetrics {
     }
 
     synchronized String scrape() {
-        sampledMeters.forEach(registry::remove);
-        sampledMeters.clear();
+        samples.values().forEach(sample -> sample.isCurrent = false);
         Catalog catalog = catalogs.getCatalog();
         addGauge("ready", "1 if every replica on this node has caught up", Tags.empty(), host.isReady() ? 1 : 0);
         addGauge("log.bytes", "Write-ahead log that no checkpoint has released", Tags.empty(), host.getLogBytes());
@@ -80,6 +93,8 @@ final class NodeMetrics {
         sampleTables(catalog);
         sampleMemory();
         sampleQueries();
+        samples.values().stream().filter(sample -> !sample.isCurrent).forEach(sample -> registry.remove(sample.meter));
+        samples.values().removeIf(sample -> !sample.isCurrent);
         return registry.scrape();
     }
 
@@ -227,15 +242,21 @@ final class NodeMetrics {
         return replicas.stream().mapToLong(value).sum();
     }
 
+    private void setSample(String name, Tags tags, Number value, Function<Sample, Meter> meterFactory) {
+        Sample sample = samples.computeIfAbsent(new SampleKey(name, tags), _ -> new Sample(meterFactory));
+        sample.value = value.doubleValue();
+        sample.isCurrent = true;
+    }
+
     private void addGauge(String name, String description, Tags tags, Number value) {
-        sampledMeters.add(Gauge.builder("livemirror." + name, () -> value)
+        setSample(name, tags, value, sample -> Gauge.builder("livemirror." + name, () -> sample.value)
                 .description(description)
                 .tags(tags)
                 .register(registry));
     }
 
     private void addCounter(String name, String description, Tags tags, Number value) {
-        sampledMeters.add(FunctionCounter.builder("livemirror." + name, this, _ -> value.doubleValue())
+        setSample(name, tags, value, sample -> FunctionCounter.builder("livemirror." + name, this, _ -> sample.value)
                 .description(description)
                 .tags(tags)
                 .register(registry));
