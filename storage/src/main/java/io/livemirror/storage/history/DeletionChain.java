@@ -3,7 +3,7 @@ package io.livemirror.storage.history;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.IntArrayList;
+
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
@@ -51,10 +51,10 @@ public final class DeletionChain extends HistoryLog {
         }
     }
 
-    /** Returns the rows that were deleted in ({@code afterTimestamp}, {@code throughTimestamp}], except trimmed ones. */
-    public int[] listUntrimmedRows(long afterTimestamp, long throughTimestamp) {
+    /** Returns the rows of a range that were deleted in ({@code afterTimestamp}, {@code throughTimestamp}], except trimmed ones. */
+    public int[] listUntrimmedRows(long afterTimestamp, long throughTimestamp, int fromRow, int toRow) {
         try (HistorySnapshot entries = openSnapshot()) {
-            return listRows(entries, afterTimestamp, throughTimestamp);
+            return new RowCollector(fromRow, toRow).listRows(entries, afterTimestamp, throughTimestamp);
         }
     }
 
@@ -96,7 +96,7 @@ public final class DeletionChain extends HistoryLog {
         for (int pinIndex = 0; pinIndex < pinTimestamps.length; pinIndex++) {
             long pinTimestamp = pinTimestamps[pinIndex];
             long nextTimestamp = pinIndex + 1 < pinTimestamps.length ? pinTimestamps[pinIndex + 1] : Long.MAX_VALUE;
-            RoaringBitmap merged = collectRows(expired, pinTimestamp, nextTimestamp);
+            RoaringBitmap merged = expired.hasEntryThrough(nextTimestamp) ? collectRows(expired, pinTimestamp, nextTimestamp) : NO_ROWS;
             for (; setIndex < oldSets.size() && oldSets.get(setIndex).pinTimestamp < nextTimestamp; setIndex++) {
                 CollapsedSet set = oldSets.get(setIndex);
                 if (set.pinTimestamp >= pinTimestamp) {
@@ -110,14 +110,38 @@ public final class DeletionChain extends HistoryLog {
         return List.copyOf(sets);
     }
 
-    private static int[] listRows(HistorySnapshot entries, long afterTimestamp, long throughTimestamp) {
-        IntArrayList rowIndexes = new IntArrayList();
-        entries.forEachEntry(afterTimestamp, throughTimestamp, (_, rowIndex) -> rowIndexes.addInt((int) rowIndex));
-        return rowIndexes.toIntArray();
+    /** Lists the rows of a range, without a branch on the comparison, which would often be mispredicted. */
+    private static final class RowCollector implements HistorySnapshot.RangeConsumer {
+        private final int fromRow;
+        private final int toRow;
+        private int[] rowIndexes = {};
+        private int rowCount;
+
+        RowCollector(int fromRow, int toRow) {
+            this.fromRow = fromRow;
+            this.toRow = toRow;
+        }
+
+        int[] listRows(HistorySnapshot entries, long afterTimestamp, long throughTimestamp) {
+            rowIndexes = new int[entries.countNewerEntries(afterTimestamp)];
+            entries.forEachRange(afterTimestamp, throughTimestamp, this);
+            return rowCount == rowIndexes.length ? rowIndexes : Arrays.copyOf(rowIndexes, rowCount);
+        }
+
+        @Override
+        public void acceptRange(long[] entries, int fromIndex, int toIndex) {
+            int count = rowCount;
+            for (int index = fromIndex; index < toIndex; index++) {
+                int rowIndex = (int) entries[2 * index + 1];
+                rowIndexes[count] = rowIndex;
+                count += (~(rowIndex - fromRow) & (rowIndex - toRow)) >>> 31;
+            }
+            rowCount = count;
+        }
     }
 
     private static RoaringBitmap collectRows(HistorySnapshot entries, long afterTimestamp, long throughTimestamp) {
-        int[] rowIndexes = listRows(entries, afterTimestamp, throughTimestamp);
+        int[] rowIndexes = new RowCollector(0, Integer.MAX_VALUE).listRows(entries, afterTimestamp, throughTimestamp);
         if (rowIndexes.length == 0) {
             return NO_ROWS;
         }

@@ -17,17 +17,33 @@ public final class HistorySnapshot implements AutoCloseable {
         tailEntryCount = chunks.length == 0 ? 0 : chunks[chunks.length - 1].getEntryCount();
     }
 
+    /** Receives the entries of one chunk from {@code fromIndex} to {@code toIndex}, exclusive. */
+    interface RangeConsumer {
+        void acceptRange(long[] entries, int fromIndex, int toIndex);
+    }
+
     /** Visits the entries in ({@code afterTimestamp}, {@code throughTimestamp}]. */
     public void forEachEntry(long afterTimestamp, long throughTimestamp, EntryConsumer consumer) {
+        forEachRange(afterTimestamp, throughTimestamp, (entries, fromIndex, toIndex) -> {
+            for (int index = fromIndex; index < toIndex; index++) {
+                consumer.acceptEntry(entries[2 * index], entries[2 * index + 1]);
+            }
+        });
+    }
+
+    /** Like {@link #forEachEntry}, without a call per entry. */
+    void forEachRange(long afterTimestamp, long throughTimestamp, RangeConsumer consumer) {
         for (int chunkIndex = findChunk(afterTimestamp);
                 chunkIndex < chunks.length && chunks[chunkIndex].getFirstTimestamp() <= throughTimestamp;
                 chunkIndex++) {
             long[] entries = chunks[chunkIndex].loadEntries();
             int count = getEntryCount(chunkIndex);
-            int end = HistoryChunk.findFirstNewer(entries, count, throughTimestamp);
-            for (int index = HistoryChunk.findFirstNewer(entries, count, afterTimestamp); index < end; index++) {
-                consumer.acceptEntry(entries[2 * index], entries[2 * index + 1]);
-            }
+            consumer.acceptRange(
+                    entries,
+                    chunks[chunkIndex].getFirstTimestamp() > afterTimestamp
+                            ? 0
+                            : HistoryChunk.findFirstNewer(entries, count, afterTimestamp),
+                    HistoryChunk.findFirstNewer(entries, count, throughTimestamp));
         }
     }
 
@@ -45,6 +61,10 @@ public final class HistorySnapshot implements AutoCloseable {
                 }
             }
         }
+    }
+
+    boolean hasEntryThrough(long timestamp) {
+        return chunks.length > 0 && chunks[0].getFirstTimestamp() <= timestamp;
     }
 
     public int countNewerEntries(long timestamp) {

@@ -26,6 +26,9 @@ final class HistoryCollector {
     /** A removal copies a chunk of the row group list. */
     private static final int MAX_REMOVED_GROUP_COUNT = 32;
 
+    /** How far below the horizon chains are kept for cached aggregates, which read them faster than the table's log. */
+    private static final long MAX_CHAIN_RETENTION_MICROS = TimeUnit.SECONDS.toMicros(1);
+
     private final long horizon;
 
     /** History is trimmed up to the horizon, or a recent pin, whose entries would otherwise have to be collapsed. */
@@ -76,16 +79,15 @@ final class HistoryCollector {
         table.getTimeline().trimEntries(horizon, pins.listTimestamps(horizon, 0, Long.MAX_VALUE));
         removeTruncatedGroups(table);
         GroupTracker tracker = table.getTracker();
+        long retainedTimestamp = Math.min(chainTrimTimestamp, table.getVersion().changes().getRetainedTimestamp());
+        long trimTimestamp = retainedTimestamp + MAX_CHAIN_RETENTION_MICROS >= horizon ? retainedTimestamp : chainTrimTimestamp;
         int dueCount = Math.min(dueGroupCount, tracker.getWatchedCount());
         int visitedCount = 0;
         for (; visitedCount < Math.min(dueCount, MAX_VISITED_GROUP_COUNT) && !isExhausted(); visitedCount++) {
-            collectGroup(table, tracker.removeWatchedGroup());
+            collectGroup(table, tracker.removeWatchedGroup(), trimTimestamp);
         }
         hasRemainingDeletions = tracker.getDeletions()
-                .trimEntries(
-                        Math.min(
-                                chainTrimTimestamp, table.getVersion().changes().getRetainedTimestamp()),
-                        checkpointTimestamp);
+                .trimEntries(retainedTimestamp, checkpointTimestamp);
         return dueCount - visitedCount;
     }
 
@@ -103,7 +105,7 @@ final class HistoryCollector {
         }
     }
 
-    private void collectGroup(TableStore table, RowGroup group) {
+    private void collectGroup(TableStore table, RowGroup group, long trimTimestamp) {
         if (group.isRetired()) {
             return;
         }
@@ -112,7 +114,7 @@ final class HistoryCollector {
                 removeGroup(table, group);
                 return;
             }
-            trimChain(group, Long.MAX_VALUE);
+            trimChain(group, trimTimestamp, Long.MAX_VALUE);
         }
         if (!group.getChain().isEmpty() || group.getLiveRowCount() == 0) {
             table.getTracker().watchGroup(group, group.getChain().getHeapBytes());
@@ -130,7 +132,7 @@ final class HistoryCollector {
         long heapBytes = 0;
         for (RetiredGroup retired : retiredGroups) {
             if (!retired.group().isReserved()) {
-                trimChain(retired.group(), retired.endVersionNumber());
+                trimChain(retired.group(), chainTrimTimestamp, retired.endVersionNumber());
             }
             heapBytes += retired.group().getChain().getHeapBytes();
         }
@@ -141,12 +143,12 @@ final class HistoryCollector {
         return group.getLiveRowCount() == 0 && group.getChain().getLastTimestamp() <= horizon && table.isSealed(group);
     }
 
-    private void trimChain(RowGroup group, long endVersionNumber) {
+    private void trimChain(RowGroup group, long trimTimestamp, long endVersionNumber) {
         DeletionChain chain = group.getChain();
         if (!isExhausted() && !chain.isEmpty()) {
             long[] pinTimestamps =
                     pins.listTimestamps(chainTrimTimestamp, group.getFirstVersionNumber(), endVersionNumber);
-            int droppedChunkCount = chain.trimEntries(chainTrimTimestamp, pinTimestamps);
+            int droppedChunkCount = chain.trimEntries(trimTimestamp, pinTimestamps);
             collapsedChunkCount += pinTimestamps.length == 0 ? 0 : droppedChunkCount;
         }
     }

@@ -109,15 +109,7 @@ final class PinnedHistory implements TableHistory {
 
     @Override
     public int[] listRecentlyDeletedRows(Span span, long afterTimestamp) {
-        int[] rowIndexes =
-                ((PinnedRowGroup) span.view()).group().getChain().listUntrimmedRows(afterTimestamp, pin.getTimestamp());
-        int count = 0;
-        for (int rowIndex : rowIndexes) {
-            if (rowIndex >= span.fromRow() && rowIndex < span.toRow()) {
-                rowIndexes[count++] = rowIndex;
-            }
-        }
-        return count == rowIndexes.length ? rowIndexes : Arrays.copyOf(rowIndexes, count);
+        return ((PinnedRowGroup) span.view()).group().getChain().listUntrimmedRows(afterTimestamp, pin.getTimestamp(), span.fromRow(), span.toRow());
     }
 
     private int visitUnpinnedGroup(long[] rowIds, int position, RowVisitor visitor) {
