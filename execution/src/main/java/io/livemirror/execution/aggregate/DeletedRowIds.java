@@ -1,6 +1,7 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.storage.TableHistory;
+import io.livemirror.storage.history.HistorySnapshot;
 import io.livemirror.storage.memory.PairArray;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,8 +112,7 @@ final class DeletedRowIds {
         rowIds = new long[256];
         count = 0;
         boolean isKept = afterTimestamp == throughTimestamp
-                || history.tryVisitDeletions(
-                        afterTimestamp, throughTimestamp, (_, rowId) -> addIfBelow(rowId, endRowId));
+                || history.tryVisitDeletions(afterTimestamp, throughTimestamp, new Collector(endRowId));
         if (!isKept || count == MAX_ROW_COUNT - 1) {
             return null;
         }
@@ -120,12 +120,33 @@ final class DeletedRowIds {
         return intervals.getLast();
     }
 
-    /** Has no branch on the comparison, which would often be mispredicted. */
-    private void addIfBelow(long rowId, long endRowId) {
-        if (count == rowIds.length) {
-            rowIds = Arrays.copyOf(rowIds, 2 * count);
+    /** Adds the ids below {@code endRowId}, without a branch on the comparison, which would often be mispredicted. */
+    private final class Collector implements HistorySnapshot.EntryConsumer {
+        private final long endRowId;
+
+        Collector(long endRowId) {
+            this.endRowId = endRowId;
         }
-        rowIds[count] = rowId;
-        count = Math.min(MAX_ROW_COUNT - 1, count + (int) ((rowId - endRowId) >>> 63));
+
+        @Override
+        public void acceptEntry(long timestamp, long rowId) {
+            acceptRange(new long[] {timestamp, rowId}, 0, 1);
+        }
+
+        @Override
+        public void acceptRange(long[] entries, int fromIndex, int toIndex) {
+            int maxCount = count + toIndex - fromIndex;
+            if (maxCount > rowIds.length) {
+                rowIds = Arrays.copyOf(rowIds, Math.max(maxCount, Math.min(2 * maxCount, MAX_ROW_COUNT)));
+            }
+            long[] target = rowIds;
+            int targetIndex = count;
+            for (int index = fromIndex; index < toIndex; index++) {
+                long rowId = entries[2 * index + 1];
+                target[targetIndex] = rowId;
+                targetIndex += (int) ((rowId - endRowId) >>> 63);
+            }
+            count = Math.min(MAX_ROW_COUNT - 1, targetIndex);
+        }
     }
 }

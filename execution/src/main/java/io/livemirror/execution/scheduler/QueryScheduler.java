@@ -96,9 +96,9 @@ public final class QueryScheduler implements AutoCloseable {
         previousReplayCpuNanos = replayCpuNanos;
         idleReplayNanos = isReplaying ? 0 : idleReplayNanos + elapsedNanos;
         for (SlotPool pool : List.of(foreground, background)) {
-            int throttledCount = pool.throttle.computeSlotCount(pool.getSlotCount(), pool.getWaitingCount() > 0, elapsedNanos, idleCoreCount);
-            pool.setSlotCount(
-                    idleReplayNanos >= MIN_IDLE_REPLAY_NANOS ? slotCount : throttledCount);
+            int throttledCount = pool.throttle.computeSlotCount(
+                    pool.getSlotCount(), pool.getWaitingCount() > 0, elapsedNanos, idleCoreCount);
+            pool.setSlotCount(idleReplayNanos >= MIN_IDLE_REPLAY_NANOS ? slotCount : throttledCount);
         }
     }
 

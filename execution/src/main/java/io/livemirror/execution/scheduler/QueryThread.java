@@ -11,7 +11,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Objects;
 import java.util.Optional;
-
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,7 +22,6 @@ final class QueryThread extends Thread implements IoClass.Provider {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
     private static final long STACK_BYTES = 8 << 20;
-    
 
     /** The pool whose slot this thread holds or waits for. */
     SlotPool pool;
@@ -35,7 +33,7 @@ final class QueryThread extends Thread implements IoClass.Provider {
     long cancellableRunNanos;
 
     private long accountedCpuNanos;
-    
+
     /** The innermost loop whose item this thread is processing. */
     @Nullable
     ParallelLoop currentLoop;
@@ -102,7 +100,6 @@ final class QueryThread extends Thread implements IoClass.Provider {
         pool = scheduler.background;
         TimeSlice.DEFAULT.applyToCurrentThread();
         ThreadPriority.lowerCurrentThread();
-        
     }
 
     void startTimeSlice() {

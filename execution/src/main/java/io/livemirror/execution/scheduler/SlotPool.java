@@ -117,7 +117,7 @@ final class SlotPool {
     /** Returns whether {@code thread} must give up its slot, because it was removed or a more urgent request waits. */
     boolean isSlotRequested(QueryTask task, QueryThread thread, long nowNanos) {
         if (countFreeSlots(task) < 0) {
- return true;
+            return true;
         }
         SlotRequest first = firstRequest;
         if (first == null || first.task == task) {
@@ -180,7 +180,7 @@ final class SlotPool {
     }
 
     private synchronized boolean takeSlotOrEnqueue(SlotRequest request) {
-        if (countFreeSlots(request.task) > 0 ) {
+        if (countFreeSlots(request.task) > 0) {
             freeSlotCount = freeSlotCount - 1;
             return true;
         }
@@ -202,8 +202,6 @@ final class SlotPool {
     private int countFreeSlots(QueryTask task) {
         return freeSlotCount + (task.isTiny() ? Math.min(TINY_TASK_SLOT_COUNT, maxSlotCount - slotCount) : 0);
     }
-
-    
 
     private void publishQueue() {
         firstRequest = requests.peek();

@@ -191,8 +191,10 @@ final class QuerySchedulerTest {
 
     @Test
     void unusedPoolHasTheIdleCoresUnlessItAllowsBursts() {
-        assertThat(new SlotThrottle(16, 2, 4, false).computeSlotCount(16, false, 100, 10)).isEqualTo(6);
-        assertThat(new SlotThrottle(16, 2, 4, true).computeSlotCount(16, false, 100, 0)).isEqualTo(16);
+        assertThat(new SlotThrottle(16, 2, 4, false).computeSlotCount(16, false, 100, 10))
+                .isEqualTo(6);
+        assertThat(new SlotThrottle(16, 2, 4, true).computeSlotCount(16, false, 100, 0))
+                .isEqualTo(16);
     }
 
     private static int computeSlotCount(SlotThrottle throttle, int slotCount, double usedCores, double idleCores) {

@@ -249,16 +249,24 @@ final class NodeMetrics {
     }
 
     private void addGauge(String name, String description, Tags tags, Number value) {
-        setSample(name, tags, value, sample -> Gauge.builder("livemirror." + name, () -> sample.value)
-                .description(description)
-                .tags(tags)
-                .register(registry));
+        setSample(
+                name,
+                tags,
+                value,
+                sample -> Gauge.builder("livemirror." + name, () -> sample.value)
+                        .description(description)
+                        .tags(tags)
+                        .register(registry));
     }
 
     private void addCounter(String name, String description, Tags tags, Number value) {
-        setSample(name, tags, value, sample -> FunctionCounter.builder("livemirror." + name, this, _ -> sample.value)
-                .description(description)
-                .tags(tags)
-                .register(registry));
+        setSample(
+                name,
+                tags,
+                value,
+                sample -> FunctionCounter.builder("livemirror." + name, this, _ -> sample.value)
+                        .description(description)
+                        .tags(tags)
+                        .register(registry));
     }
 }

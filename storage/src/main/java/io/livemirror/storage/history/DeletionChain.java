@@ -3,7 +3,6 @@ package io.livemirror.storage.history;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
@@ -96,7 +95,9 @@ public final class DeletionChain extends HistoryLog {
         for (int pinIndex = 0; pinIndex < pinTimestamps.length; pinIndex++) {
             long pinTimestamp = pinTimestamps[pinIndex];
             long nextTimestamp = pinIndex + 1 < pinTimestamps.length ? pinTimestamps[pinIndex + 1] : Long.MAX_VALUE;
-            RoaringBitmap merged = expired.hasEntryThrough(nextTimestamp) ? collectRows(expired, pinTimestamp, nextTimestamp) : NO_ROWS;
+            RoaringBitmap merged = expired.hasEntryThrough(nextTimestamp)
+                    ? collectRows(expired, pinTimestamp, nextTimestamp)
+                    : NO_ROWS;
             for (; setIndex < oldSets.size() && oldSets.get(setIndex).pinTimestamp < nextTimestamp; setIndex++) {
                 CollapsedSet set = oldSets.get(setIndex);
                 if (set.pinTimestamp >= pinTimestamp) {

@@ -7,8 +7,15 @@ public final class HistorySnapshot implements AutoCloseable {
     private final int tailEntryCount;
 
     /** Receives entries in log order. */
-    public interface EntryConsumer {
+    public interface EntryConsumer extends RangeConsumer {
         void acceptEntry(long timestamp, long value);
+
+        @Override
+        default void acceptRange(long[] entries, int fromIndex, int toIndex) {
+            for (int index = fromIndex; index < toIndex; index++) {
+                acceptEntry(entries[2 * index], entries[2 * index + 1]);
+            }
+        }
     }
 
     HistorySnapshot(HistoryLog log, HistoryChunk[] chunks) {
@@ -17,18 +24,14 @@ public final class HistorySnapshot implements AutoCloseable {
         tailEntryCount = chunks.length == 0 ? 0 : chunks[chunks.length - 1].getEntryCount();
     }
 
-    /** Receives the entries of one chunk from {@code fromIndex} to {@code toIndex}, exclusive. */
-    interface RangeConsumer {
+    /** Receives the interleaved entries of one chunk from {@code fromIndex} to {@code toIndex}, exclusive. */
+    public interface RangeConsumer {
         void acceptRange(long[] entries, int fromIndex, int toIndex);
     }
 
     /** Visits the entries in ({@code afterTimestamp}, {@code throughTimestamp}]. */
     public void forEachEntry(long afterTimestamp, long throughTimestamp, EntryConsumer consumer) {
-        forEachRange(afterTimestamp, throughTimestamp, (entries, fromIndex, toIndex) -> {
-            for (int index = fromIndex; index < toIndex; index++) {
-                consumer.acceptEntry(entries[2 * index], entries[2 * index + 1]);
-            }
-        });
+        forEachRange(afterTimestamp, throughTimestamp, consumer);
     }
 
     /** Like {@link #forEachEntry}, without a call per entry. */

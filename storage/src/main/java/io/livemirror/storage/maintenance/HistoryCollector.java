@@ -79,15 +79,16 @@ final class HistoryCollector {
         table.getTimeline().trimEntries(horizon, pins.listTimestamps(horizon, 0, Long.MAX_VALUE));
         removeTruncatedGroups(table);
         GroupTracker tracker = table.getTracker();
-        long retainedTimestamp = Math.min(chainTrimTimestamp, table.getVersion().changes().getRetainedTimestamp());
-        long trimTimestamp = retainedTimestamp + MAX_CHAIN_RETENTION_MICROS >= horizon ? retainedTimestamp : chainTrimTimestamp;
+        long retainedTimestamp =
+                Math.min(chainTrimTimestamp, table.getVersion().changes().getRetainedTimestamp());
+        long trimTimestamp =
+                retainedTimestamp + MAX_CHAIN_RETENTION_MICROS >= horizon ? retainedTimestamp : chainTrimTimestamp;
         int dueCount = Math.min(dueGroupCount, tracker.getWatchedCount());
         int visitedCount = 0;
         for (; visitedCount < Math.min(dueCount, MAX_VISITED_GROUP_COUNT) && !isExhausted(); visitedCount++) {
             collectGroup(table, tracker.removeWatchedGroup(), trimTimestamp);
         }
-        hasRemainingDeletions = tracker.getDeletions()
-                .trimEntries(retainedTimestamp, checkpointTimestamp);
+        hasRemainingDeletions = tracker.getDeletions().trimEntries(retainedTimestamp, checkpointTimestamp);
         return dueCount - visitedCount;
     }
 

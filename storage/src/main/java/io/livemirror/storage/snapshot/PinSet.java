@@ -15,9 +15,9 @@ public final class PinSet {
     PinSet(Collection<Pin> registered) {
         for (Pin pin : registered) {
             pins.addPair(pin.getTimestamp(), pin.getVersionNumber());
- }
- // The list of each row group is then already in order.
- pins.sortByKey();
+        }
+        // The list of each row group is then already in order.
+        pins.sortByKey();
     }
 
     /** Returns whether a pin has a version from {@code firstVersionNumber} to {@code endVersionNumber}, exclusive. */

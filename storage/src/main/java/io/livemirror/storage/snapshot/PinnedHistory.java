@@ -109,7 +109,10 @@ final class PinnedHistory implements TableHistory {
 
     @Override
     public int[] listRecentlyDeletedRows(Span span, long afterTimestamp) {
-        return ((PinnedRowGroup) span.view()).group().getChain().listUntrimmedRows(afterTimestamp, pin.getTimestamp(), span.fromRow(), span.toRow());
+        return ((PinnedRowGroup) span.view())
+                .group()
+                .getChain()
+                .listUntrimmedRows(afterTimestamp, pin.getTimestamp(), span.fromRow(), span.toRow());
     }
 
     private int visitUnpinnedGroup(long[] rowIds, int position, RowVisitor visitor) {
