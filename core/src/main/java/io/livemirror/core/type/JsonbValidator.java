@@ -1,5 +1,6 @@
 package io.livemirror.core.type;
 
+import java.util.Arrays;
 import java.io.ByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ final class JsonbValidator {
     private final int end;
     private int position;
     private long digitCount;
+private int escapeCount;
 
     private JsonbValidator(byte[] data, int start, int length) {
         this.data = data;
@@ -44,11 +46,7 @@ final class JsonbValidator {
         byte[] previousKey = null;
         do {
             if (isObject) {
-                ByteArrayOutputStream decoded = new ByteArrayOutputStream();
-                if (!skipString(decoded) || !skipText(": ")) {
-                    return false;
-                }
-                byte[] key = decoded.toByteArray();
+                byte[] key = readKey(); if (key == null || !skipText(": ")) { return false; }
                 if (previousKey != null && JsonValue.compareKeys(previousKey, key) >= 0) {
                     return false;
                 }
@@ -61,7 +59,18 @@ final class JsonbValidator {
         return skipText(closer);
     }
 
-    private boolean skipString(@Nullable ByteArrayOutputStream decoded) {
+    /** Returns a decoded string, or null if it is invalid. */
+private byte @Nullable [] readKey() {
+int start = position;
+int previousEscapeCount = escapeCount;
+if (!skipString(null)) { return null; }
+if (escapeCount == previousEscapeCount) { return Arrays.copyOfRange(data, start + 1, position - 1); }
+position = start;
+ByteArrayOutputStream decoded = new ByteArrayOutputStream();
+return skipString(decoded) ? decoded.toByteArray() : null;
+}
+
+private boolean skipString(@Nullable ByteArrayOutputStream decoded) {
         if (!skipText("\"")) {
             return false;
         }
@@ -79,7 +88,8 @@ final class JsonbValidator {
             if (!skipText("\\")) {
                 return skipText("\"");
             }
-            int character = readEscapedCharacter();
+            escapeCount++;
+int character = readEscapedCharacter();
             if (character == 0) {
                 return false;
             }

@@ -135,14 +135,18 @@ public final class Numeric implements Comparable<Numeric> {
             target[start] = (byte) Category.NAN.ordinal();
             return 1;
         }
-        int length = (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63))) / Byte.SIZE + 1;
+        int length = countUnscaledBytes(unscaled);
         writeHeader(target, start, scale);
         ByteArrays.putLong(
                 target, start + HEADER_LENGTH, Long.reverseBytes(unscaled << (Long.SIZE - Byte.SIZE * length)));
         return HEADER_LENGTH + length;
     }
 
-    static void writeHeader(byte[] target, int start, int scale) {
+    static int countUnscaledBytes(long unscaled) { return (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63))) / Byte.SIZE + 1; }
+
+static boolean isFiniteCategory(byte firstByte) { return firstByte == Category.FINITE.ordinal(); }
+
+static void writeHeader(byte[] target, int start, int scale) {
         target[start] = (byte) Category.FINITE.ordinal();
         target[start + 1] = (byte) (scale >> Byte.SIZE);
         target[start + 2] = (byte) scale;
