@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * column: id, type OID, type modifier, union of states, [states], values or lengths, [plain or LZ4 bytes]
  * </pre>
  *
- * Version 1, which old logs hold, lacks the decoded bytes, the requirement and the rounded columns.
+ * A column with omitted rows is sparse: it has values or lengths only for its present rows. Version 1, which old logs hold,
+ * lacks the decoded bytes, the requirement, the rounded columns and sparse columns.
  */
 public final class ChangeBatchCodec {
     public static final int MAX_BATCH_BYTES = 32 << 20;

@@ -107,23 +107,33 @@ final class ChangeRowBuffer {
             columnValues[rowIndex] = values[offset];
             stateUnion |= states[offset];
         }
-        output.writeUnsigned(stateUnion);
-        if (stateUnion != ChangeRow.PRESENT) {
+        boolean isSparse = (stateUnion & ChangeRow.OMITTED) != 0;
+output.writeUnsigned(stateUnion | (isSparse ? SentColumn.SPARSE : 0));
+if (stateUnion != ChangeRow.PRESENT) {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 columnStates[rowIndex] = states[rowIndex * columns.length + position];
             }
             output.writePacked(columnStates, rowCount);
-            if (isLong(column)) {
-                replaceAbsentValues();
+            if (isLong(column) && !isSparse) { replaceAbsentValues();
             }
         }
-        output.writePacked(columnValues, rowCount);
+        output.writePacked(columnValues, isSparse ? removeAbsentValues() : rowCount);
         if (!isLong(column)) {
             output.writeCompressed(dataByPosition[position], dataLengthByPosition[position]);
         }
     }
 
-    /** Gives null and omitted rows the value of another row, so that they do not widen the packed range. */
+    /** Keeps only the values of the present rows, and returns their number. */
+private int removeAbsentValues() {
+int count = 0;
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+columnValues[count] = columnValues[rowIndex];
+count += SentColumn.countPresent(columnStates[rowIndex]);
+}
+return count;
+}
+
+/** Gives null rows the value of another row, so that they do not widen the packed range. */
     private void replaceAbsentValues() {
         long presentValue = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
