@@ -2,6 +2,7 @@ package io.livemirror.core.encoding;
 
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.memory.Layouts;
+import io.livemirror.core.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 
 /** Scalar access to the values of packed blocks. */
@@ -29,6 +30,11 @@ final class PackedValues {
             int rowIndex = rowIndexes[index] & EncodedColumn.BLOCK_MASK;
             target[targetOffset + index - from] = base + loadDifference(data, offset, width, rowIndex);
         }
+    }
+
+    /** Reads a difference of {@code bitCount} bits, from the aligned word that has it, which ends within its block. */
+    static long loadDifference(long address, int bitCount) {
+        return NativeMemory.getLong(address & -Long.BYTES) >>> (address * Byte.SIZE) << -bitCount >> -bitCount;
     }
 
     static void gatherInts(PackedBlock block, int[] rowIndexes, int from, int to, int[] target, int targetOffset) {

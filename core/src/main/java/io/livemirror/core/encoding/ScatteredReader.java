@@ -165,9 +165,7 @@ public final class ScatteredReader {
             } else if (getKind(descriptor) >= BYTES) {
                 touchCount = readOffsets(index, blockRowIndex, bitCount, touchCount);
             } else if (bitCount != 0) {
-                // The aligned word that has the value ends within the block.
-                long word = NativeMemory.getLong(addresses[index] & -Long.BYTES) >>> (addresses[index] * Byte.SIZE);
-                values[index] += word << -bitCount >> -bitCount;
+                values[index] += PackedValues.loadDifference(addresses[index], bitCount);
             }
         }
         return touchCount;

@@ -10,6 +10,7 @@ import io.livemirror.core.encoding.ColumnBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.CompressedBlock;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.SparseGather;
 import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.FileFormat.Extent;
@@ -36,6 +37,9 @@ public final class FileColumnReader implements EncodedColumn {
     private static final int ADMISSION_INTERVAL = 16;
     /** After this many consecutive blocks, a reader that has waited for I/O loads the rest of its column in the background. */
     private static final int READ_AHEAD_BLOCK_COUNT = 3;
+
+    /** With more rows, opening a block is a small part of the cost of gathering them. */
+    private static final int MAX_SPARSE_ROWS_PER_BLOCK = 96;
 
     private static final int[] FIRST_ROW_INDEX = {0};
 
@@ -143,6 +147,52 @@ public final class FileColumnReader implements EncodedColumn {
         return value == null
                 ? EncodedColumn.super.equalsValue(rowIndex, probe, probeIndex)
                 : value.equalsValue(0, probe, probeIndex);
+    }
+
+    @Override
+    public void gather(int[] rowIndexes, int from, int to, VectorBuffer target) {
+        if (to - from < 2 || !tryGatherSparseRows(rowIndexes, from, to, target)) {
+            EncodedColumn.super.gather(rowIndexes, from, to, target);
+        }
+    }
+
+    /** Reads few rows of many packed blocks without pinning those, if they are in the pool and stay there. */
+    private boolean tryGatherSparseRows(int[] rowIndexes, int from, int to, VectorBuffer target) {
+        int firstIndex = rowIndexes[from] >>> BLOCK_SHIFT;
+        int blockCount = (rowIndexes[to - 1] >>> BLOCK_SHIFT) - firstIndex + 1;
+        if (blockCount < 2
+                || to - from > (long) blockCount * MAX_SPARSE_ROWS_PER_BLOCK
+                || !SparseGather.isPacked(readHeader(firstIndex))) {
+            return false;
+        }
+        SparseGather values = new SparseGather(readHeader(firstIndex), to - from);
+        long[] slots = new long[blockCount];
+        int runCount = 0;
+        for (int start = from; start < to; runCount++) {
+            int blockIndex = rowIndexes[start] >>> BLOCK_SHIFT;
+            int end = EncodedColumn.findRunEnd(rowIndexes, start, to);
+            long slot = isInLastRead(blockIndex)
+                    ? getBuffers().readSlot(blockIndex)
+                    : getBuffers().markReferenced(blockIndex);
+            long address = BufferTable.getAddress(slot);
+            if (Integer.compareUnsigned(blockIndex - firstIndex, blockCount) >= 0
+                    || slots[blockIndex - firstIndex] != 0
+                    || !pool.isPermanent(address)
+                    || !values.tryAddRows(readHeader(blockIndex), address, rowIndexes, start, end)) {
+                return false;
+            }
+            slots[blockIndex - firstIndex] = slot;
+            start = end;
+        }
+        values.loadValues();
+        for (int index = 0; index < blockCount; index++) {
+            if (slots[index] != 0 && !getBuffers().isUnchanged(firstIndex + index, slots[index])) {
+                return false;
+            }
+        }
+        readBlockCount += runCount;
+        values.appendValues(column.dictionarySupplier, target);
+        return true;
     }
 
     @Override

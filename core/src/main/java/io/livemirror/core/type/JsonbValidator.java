@@ -1,7 +1,7 @@
 package io.livemirror.core.type;
 
-import java.util.Arrays;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Checks in one pass, without building a tree, that UTF-8 text is what {@link JsonValue#format} writes. */
@@ -10,7 +10,7 @@ final class JsonbValidator {
     private final int end;
     private int position;
     private long digitCount;
-private int escapeCount;
+    private int escapeCount;
 
     private JsonbValidator(byte[] data, int start, int length) {
         this.data = data;
@@ -46,7 +46,10 @@ private int escapeCount;
         byte[] previousKey = null;
         do {
             if (isObject) {
-                byte[] key = readKey(); if (key == null || !skipText(": ")) { return false; }
+                byte[] key = readKey();
+                if (key == null || !skipText(": ")) {
+                    return false;
+                }
                 if (previousKey != null && JsonValue.compareKeys(previousKey, key) >= 0) {
                     return false;
                 }
@@ -60,17 +63,21 @@ private int escapeCount;
     }
 
     /** Returns a decoded string, or null if it is invalid. */
-private byte @Nullable [] readKey() {
-int start = position;
-int previousEscapeCount = escapeCount;
-if (!skipString(null)) { return null; }
-if (escapeCount == previousEscapeCount) { return Arrays.copyOfRange(data, start + 1, position - 1); }
-position = start;
-ByteArrayOutputStream decoded = new ByteArrayOutputStream();
-return skipString(decoded) ? decoded.toByteArray() : null;
-}
+    private byte @Nullable [] readKey() {
+        int start = position;
+        int previousEscapeCount = escapeCount;
+        if (!skipString(null)) {
+            return null;
+        }
+        if (escapeCount == previousEscapeCount) {
+            return Arrays.copyOfRange(data, start + 1, position - 1);
+        }
+        position = start;
+        ByteArrayOutputStream decoded = new ByteArrayOutputStream();
+        return skipString(decoded) ? decoded.toByteArray() : null;
+    }
 
-private boolean skipString(@Nullable ByteArrayOutputStream decoded) {
+    private boolean skipString(@Nullable ByteArrayOutputStream decoded) {
         if (!skipText("\"")) {
             return false;
         }
@@ -89,7 +96,7 @@ private boolean skipString(@Nullable ByteArrayOutputStream decoded) {
                 return skipText("\"");
             }
             escapeCount++;
-int character = readEscapedCharacter();
+            int character = readEscapedCharacter();
             if (character == 0) {
                 return false;
             }

@@ -142,11 +142,15 @@ public final class Numeric implements Comparable<Numeric> {
         return HEADER_LENGTH + length;
     }
 
-    static int countUnscaledBytes(long unscaled) { return (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63))) / Byte.SIZE + 1; }
+    static int countUnscaledBytes(long unscaled) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63))) / Byte.SIZE + 1;
+    }
 
-static boolean isFiniteCategory(byte firstByte) { return firstByte == Category.FINITE.ordinal(); }
+    static boolean isFiniteCategory(byte firstByte) {
+        return firstByte == Category.FINITE.ordinal();
+    }
 
-static void writeHeader(byte[] target, int start, int scale) {
+    static void writeHeader(byte[] target, int start, int scale) {
         target[start] = (byte) Category.FINITE.ordinal();
         target[start + 1] = (byte) (scale >> Byte.SIZE);
         target[start + 2] = (byte) scale;

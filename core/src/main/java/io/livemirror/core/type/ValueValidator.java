@@ -47,7 +47,10 @@ public final class ValueValidator {
                         && (type.precision() == DataType.UNSPECIFIED || length == 0 || data[start + length - 1] != ' ');
             case INTERVAL -> length == Interval.BYTES && isCanonical(type, data, start, length);
             case NUMERIC ->
-                (length == 1 || length > Numeric.HEADER_LENGTH) && length < Numeric.MAX_INTEGER_DIGITS && (isShortCanonicalNumeric(type, data, start, length) || isCanonical(type, data, start, length));
+                (length == 1 || length > Numeric.HEADER_LENGTH)
+                        && length < Numeric.MAX_INTEGER_DIGITS
+                        && (isShortCanonicalNumeric(type, data, start, length)
+                                || isCanonical(type, data, start, length));
             case JSONB -> Utf8.isValidText(data, start, length) && JsonbValidator.isNormalized(data, start, length);
             case JSON -> Utf8.isValidText(data, start, length) && isCanonical(type, data, start, length);
             default -> false;
@@ -55,16 +58,22 @@ public final class ValueValidator {
     }
 
     /** Accepts most numerics of up to 18 digits without allocating. */
-private static boolean isShortCanonicalNumeric(DataType type, byte[] data, int start, int length) {
-int scale = NumericVectors.readShortScale(data, start, length);
-if (scale == NumericVectors.NO_SCALE || !Numeric.isFiniteCategory(data[start])) { return false; }
-long unscaled = NumericVectors.readUnscaled(data, start, length);
-boolean isConstrained = type.precision() != DataType.UNSPECIFIED;
-long limit = Numeric.getPowerOfTen(isConstrained ? Math.min(type.precision(), DataType.MAX_LONG_PRECISION) : DataType.MAX_LONG_PRECISION);
-return (!isConstrained || scale == type.scale()) && unscaled > -limit && unscaled < limit && length == Numeric.HEADER_LENGTH + Numeric.countUnscaledBytes(unscaled);
-}
+    private static boolean isShortCanonicalNumeric(DataType type, byte[] data, int start, int length) {
+        int scale = NumericVectors.readShortScale(data, start, length);
+        if (scale == NumericVectors.NO_SCALE || !Numeric.isFiniteCategory(data[start])) {
+            return false;
+        }
+        long unscaled = NumericVectors.readUnscaled(data, start, length);
+        boolean isConstrained = type.precision() != DataType.UNSPECIFIED;
+        long limit = Numeric.getPowerOfTen(
+                isConstrained ? Math.min(type.precision(), DataType.MAX_LONG_PRECISION) : DataType.MAX_LONG_PRECISION);
+        return (!isConstrained || scale == type.scale())
+                && unscaled > -limit
+                && unscaled < limit
+                && length == Numeric.HEADER_LENGTH + Numeric.countUnscaledBytes(unscaled);
+    }
 
-private static boolean isRounded(DataType type, long micros) {
+    private static boolean isRounded(DataType type, long micros) {
         return type.precision() == DataType.UNSPECIFIED || micros % Numeric.getPowerOfTen(6 - type.precision()) == 0;
     }
 

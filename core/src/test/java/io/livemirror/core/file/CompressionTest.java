@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -228,6 +229,25 @@ class CompressionTest {
 
     private void checkScatteredReads(DataFile file, DataType type, List<Object> values) {
         checkScatteredReads(addressesByFile.get(file), type, values);
+        for (int round = 0; round < 20; round++) {
+            checkSparseGathers(file, type, values, round % 4 != 0);
+        }
+    }
+
+    /** Two gathers fill one buffer, so that the second can meet another encoding there. */
+    private void checkSparseGathers(DataFile file, DataType type, List<Object> values, boolean isSorted) {
+        VectorBuffer buffer = new VectorBuffer(type);
+        List<Object> expected = new ArrayList<>();
+        EncodedColumn column = file.openColumn(1, pool);
+        for (int gatherIndex = 0; gatherIndex < 2; gatherIndex++) {
+            int start = random.nextInt(values.size());
+            IntStream rows = random.ints(40, start, Math.min(values.size(), start + 4_000));
+            int[] rowIndexes = (isSorted ? rows.sorted() : rows).toArray();
+            column.gather(rowIndexes, 3, rowIndexes.length, buffer);
+            Arrays.stream(rowIndexes, 3, rowIndexes.length).forEach(row -> expected.add(values.get(row)));
+        }
+        column.releaseBlocks();
+        assertThat(RandomColumn.listValues(type, buffer).toArray()).isEqualTo(expected.toArray());
     }
 
     private void checkScatteredReads(BlockAddressTable addresses, DataType type, List<Object> values) {

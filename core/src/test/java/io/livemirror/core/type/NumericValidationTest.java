@@ -12,8 +12,10 @@ class NumericValidationTest {
     void acceptsCanonicalValuesOfEveryLength() {
         for (int shift = 1; shift < Long.SIZE; shift++) {
             for (long unscaled : new long[] {Long.MAX_VALUE >> shift, Long.MIN_VALUE >> shift}) {
-                assertThat(isValid(WIDE_TYPE, Numeric.encodeUnscaled(unscaled, 4))).isTrue();
-                assertThat(isValid(DataType.NUMERIC, Numeric.encodeUnscaled(unscaled, shift))).isTrue();
+                assertThat(isValid(WIDE_TYPE, Numeric.encodeUnscaled(unscaled, 4)))
+                        .isTrue();
+                assertThat(isValid(DataType.NUMERIC, Numeric.encodeUnscaled(unscaled, shift)))
+                        .isTrue();
             }
         }
     }

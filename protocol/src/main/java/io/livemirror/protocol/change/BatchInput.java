@@ -20,7 +20,7 @@ final class BatchInput {
     private final int limit;
     private final @Nullable DecodeArrays reusedArrays;
     private long[] scratch = {};
-private long[] sparseScratch = {};
+    private long[] sparseScratch = {};
     private int position;
     private long allocationBudget = 2L * ChangeBatchCodec.MAX_BATCH_BYTES;
 
@@ -73,7 +73,8 @@ private long[] sparseScratch = {};
 
     /** Reads the values of a column, whose array can be longer. */
     long[] readColumnValues(int count) {
-        chargeAllocation((long) count * Long.BYTES); return unpackValues(count, allocateLongs(count));
+        chargeAllocation((long) count * Long.BYTES);
+        return unpackValues(count, allocateLongs(count));
     }
 
     /** Reads into an array that the next call overwrites, and that can be longer. */
@@ -86,26 +87,32 @@ private long[] sparseScratch = {};
     }
 
     /**
- * Reads a value for each of {@code states} that is present, and returns one per row, which is 0 for the others. Unless
- * {@code isKept}, the next call overwrites the array.
- */
-long[] readSparseValues(long[] states, int rowCount, boolean isKept) {
-int presentCount = 0;
-for (int index = 0; index < rowCount; index++) { presentCount += SentColumn.countPresent(states[index]); }
-chargeAllocation((long) rowCount * Long.BYTES);
-if (!isKept && sparseScratch.length < rowCount) { sparseScratch = allocateLongs(rowCount); }
-long[] values = unpackValues(presentCount, isKept ? allocateLongs(rowCount) : sparseScratch);
-for (int index = rowCount - 1; index >= 0; index--) {
-int count = SentColumn.countPresent(states[index]);
-presentCount -= count;
-values[index] = values[presentCount] & -count;
-}
-return values;
-}
+     * Reads a value for each of {@code states} that is present, and returns one per row, which is 0 for the others. Unless
+     * {@code isKept}, the next call overwrites the array.
+     */
+    long[] readSparseValues(long[] states, int rowCount, boolean isKept) {
+        int presentCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            presentCount += SentColumn.countPresent(states[index]);
+        }
+        chargeAllocation((long) rowCount * Long.BYTES);
+        if (!isKept && sparseScratch.length < rowCount) {
+            sparseScratch = allocateLongs(rowCount);
+        }
+        long[] values = unpackValues(presentCount, isKept ? allocateLongs(rowCount) : sparseScratch);
+        for (int index = rowCount - 1; index >= 0; index--) {
+            int count = SentColumn.countPresent(states[index]);
+            presentCount -= count;
+            values[index] = values[presentCount] & -count;
+        }
+        return values;
+    }
 
-private long[] allocateLongs(int count) { return reusedArrays == null ? new long[count] : reusedArrays.acquireLongs(count); }
+    private long[] allocateLongs(int count) {
+        return reusedArrays == null ? new long[count] : reusedArrays.acquireLongs(count);
+    }
 
-int[] allocateInts(int count) {
+    int[] allocateInts(int count) {
         return reusedArrays == null ? new int[count] : reusedArrays.acquireInts(count);
     }
 

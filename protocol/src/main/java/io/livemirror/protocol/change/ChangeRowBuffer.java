@@ -108,13 +108,14 @@ final class ChangeRowBuffer {
             stateUnion |= states[offset];
         }
         boolean isSparse = (stateUnion & ChangeRow.OMITTED) != 0;
-output.writeUnsigned(stateUnion | (isSparse ? SentColumn.SPARSE : 0));
-if (stateUnion != ChangeRow.PRESENT) {
+        output.writeUnsigned(stateUnion | (isSparse ? SentColumn.SPARSE : 0));
+        if (stateUnion != ChangeRow.PRESENT) {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 columnStates[rowIndex] = states[rowIndex * columns.length + position];
             }
             output.writePacked(columnStates, rowCount);
-            if (isLong(column) && !isSparse) { replaceAbsentValues();
+            if (isLong(column) && !isSparse) {
+                replaceAbsentValues();
             }
         }
         output.writePacked(columnValues, isSparse ? removeAbsentValues() : rowCount);
@@ -124,16 +125,16 @@ if (stateUnion != ChangeRow.PRESENT) {
     }
 
     /** Keeps only the values of the present rows, and returns their number. */
-private int removeAbsentValues() {
-int count = 0;
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-columnValues[count] = columnValues[rowIndex];
-count += SentColumn.countPresent(columnStates[rowIndex]);
-}
-return count;
-}
+    private int removeAbsentValues() {
+        int count = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            columnValues[count] = columnValues[rowIndex];
+            count += SentColumn.countPresent(columnStates[rowIndex]);
+        }
+        return count;
+    }
 
-/** Gives null rows the value of another row, so that they do not widen the packed range. */
+    /** Gives null rows the value of another row, so that they do not widen the packed range. */
     private void replaceAbsentValues() {
         long presentValue = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** A decoded column of a batch, with the type that the client gave it. */
 record SentColumn(int id, DataType type, ColumnVector vector, boolean @Nullable [] omitted) {
     /** In the union of states: only the present rows have a value or a length. */
-static final int SPARSE = 4;
+    static final int SPARSE = 4;
 
-private static final int CACHE_SLOT_BITS = 8;
+    private static final int CACHE_SLOT_BITS = 8;
     /** Direct-mapped. A race only repeats a lookup, because the elements are immutable. */
     private static final @Nullable CachedType[] CACHED_TYPES = new CachedType[1 << CACHE_SLOT_BITS];
 
@@ -25,24 +25,30 @@ private static final int CACHE_SLOT_BITS = 8;
         int id = input.readBounded("columnId", Integer.MAX_VALUE);
         DataType type = resolveType(input.readBounded("typeOid", Integer.MAX_VALUE), (int) input.readSigned());
         int stateUnion = input.readBounded("states", ChangeRow.NULL | ChangeRow.OMITTED | SPARSE);
-boolean holdsLongs = type.getPhysicalType() == PhysicalType.LONG;
-long[] values = null;
+        boolean holdsLongs = type.getPhysicalType() == PhysicalType.LONG;
+        long[] values = null;
         boolean[] nulls = null;
         boolean[] omitted = null;
         if (stateUnion != ChangeRow.PRESENT) {
             long[] states = input.readTemporary(rowCount);
             nulls = (stateUnion & ChangeRow.NULL) == 0 ? null : matchState(states, rowCount, ChangeRow.NULL);
             omitted = (stateUnion & ChangeRow.OMITTED) == 0 ? null : matchState(states, rowCount, ChangeRow.OMITTED);
-values = (stateUnion & SPARSE) == 0 ? null : input.readSparseValues(states, rowCount, holdsLongs); }
-if (values == null) { values = holdsLongs ? input.readColumnValues(rowCount) : input.readTemporary(rowCount); }
-ColumnVector vector = holdsLongs ? new LongVector(values, nulls, type.scale()) : readBytes(input, values, rowCount, nulls);
+            values = (stateUnion & SPARSE) == 0 ? null : input.readSparseValues(states, rowCount, holdsLongs);
+        }
+        if (values == null) {
+            values = holdsLongs ? input.readColumnValues(rowCount) : input.readTemporary(rowCount);
+        }
+        ColumnVector vector =
+                holdsLongs ? new LongVector(values, nulls, type.scale()) : readBytes(input, values, rowCount, nulls);
         return new SentColumn(id, type, vector, omitted);
     }
 
     /** Returns 1 for {@link ChangeRow#PRESENT} and otherwise 0, without a branch. */
-static int countPresent(long state) { return Long.numberOfLeadingZeros(state) / Long.SIZE; }
+    static int countPresent(long state) {
+        return Long.numberOfLeadingZeros(state) / Long.SIZE;
+    }
 
-boolean isOmitted(int rowIndex) {
+    boolean isOmitted(int rowIndex) {
         return omitted != null && omitted[rowIndex];
     }
 
@@ -69,7 +75,8 @@ boolean isOmitted(int rowIndex) {
         return flags;
     }
 
-    private static BytesVector readBytes(BatchInput input, long[] sentLengths, int rowCount, boolean @Nullable [] nulls) {
+    private static BytesVector readBytes(
+            BatchInput input, long[] sentLengths, int rowCount, boolean @Nullable [] nulls) {
         int[] starts = input.allocateInts(rowCount);
         int[] lengths = input.allocateInts(rowCount);
         long totalLength = 0;

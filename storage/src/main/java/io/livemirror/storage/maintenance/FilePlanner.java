@@ -22,9 +22,9 @@ public final class FilePlanner {
     private static final int FILE_COST_DIVISOR = 24;
 
     /** A file costs scans the same however wide its rows are, but copying it does not. Above this size, its cost in rows shrinks. */
-private static final int NARROW_ROW_BYTES = 64;
+    private static final int NARROW_ROW_BYTES = 64;
 
-private static final int MAX_MERGED_FILE_COUNT = 16;
+    private static final int MAX_MERGED_FILE_COUNT = 16;
     /** Files are rewritten at a loss while over this fraction of their rows is dead, which is 1.4 times the live rows. */
     private static final double MAX_DEAD_FRACTION = 0.285;
 
@@ -211,9 +211,9 @@ private static final int MAX_MERGED_FILE_COUNT = 16;
         /** Returns the dead rows and the cost of the files that a rewrite removes, per row that it copies. */
         double computeRatio() {
             long narrowFileCost = configuration.maxFileRowCount() / FILE_COST_DIVISOR;
-// The size of a file of less than a block is mostly its metadata.
-long rowBytes = keptBytes / Math.max(keptRowCount, (long) (end - start) * EncodedColumn.BLOCK_ROW_COUNT);
-long fileCost = narrowFileCost * NARROW_ROW_BYTES / Math.max(NARROW_ROW_BYTES, rowBytes);
+            // The size of a file of less than a block is mostly its metadata.
+            long rowBytes = keptBytes / Math.max(keptRowCount, (long) (end - start) * EncodedColumn.BLOCK_ROW_COUNT);
+            long fileCost = narrowFileCost * NARROW_ROW_BYTES / Math.max(NARROW_ROW_BYTES, rowBytes);
             // Merging counts only if the result is thrice its largest input, so a row is merged a few times at most.
             long mergeBenefit = 3L * largestKeptRowCount <= keptRowCount ? (long) (end - start - 1) * fileCost : 0;
             return (double) (deadRowCount + mergeBenefit) / (keptRowCount + fileCost / 8 + 1);
