@@ -14,6 +14,9 @@ import java.util.function.LongSupplier;
 public final class DiskSpace {
     public static final DiskSpace UNLIMITED = new DiskSpace(Long.MAX_VALUE, () -> Long.MAX_VALUE);
 
+    /** Before its log is truncated, a change can be in a local file, in a data file and in a checkpoint. */
+    private static final int WRITTEN_BYTES_PER_LOG_BYTE = 3;
+
     private final long totalBytes;
     private final long reserveUnitBytes;
     private final LongSupplier freeBytesReader;
@@ -74,6 +77,11 @@ public final class DiskSpace {
 
     public boolean hasRoomFor(Use use) {
         return getAvailableBytes(use) > 0;
+    }
+
+    /** Returns whether senders may add to a log of {@code logBytes}, whose changes storage has yet to write. */
+    public boolean hasRoomForChanges(long logBytes) {
+        return getAvailableBytes(Use.CHANGES) > WRITTEN_BYTES_PER_LOG_BYTE * logBytes;
     }
 
     /** Throws unless storage may write {@code byteCount} more bytes. */

@@ -55,7 +55,8 @@ class QueryQuotaTest {
             freeBytes.set(4L << 30);
             disk.refreshFreeBytes();
             assertFails(() -> file.appendBatch(BATCH), SqlState.DISK_FULL);
-            assertThat(disk.hasRoomFor(DiskSpace.Use.CHANGES)).isTrue();
+            assertThat(disk.hasRoomForChanges(0)).isTrue();
+ assertThat(disk.hasRoomForChanges(1L << 30)).as("with a log that storage has yet to write").isFalse();
         }
     }
 

@@ -225,7 +225,7 @@ public final class ReplicatedLog implements Closeable {
         return environment.random();
     }
 
-    WriteAheadLog getWal() {
+    public WriteAheadLog getWal() {
         return wal;
     }
 

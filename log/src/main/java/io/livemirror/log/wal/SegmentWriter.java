@@ -1,5 +1,9 @@
 package io.livemirror.log.wal;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+
+
 import io.livemirror.core.io.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter {
     private static final int MAX_FRAME_BYTES = 4 << 20;
     private static final int MIN_FREE_SEGMENT_COUNT = 4;
+    private static final int LOW_DISK_FREE_SEGMENT_COUNT = 1;
+    private static final long SPACE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    
 
     private final Disk disk;
     private final Path directory;
@@ -31,6 +38,10 @@ final class SegmentWriter {
     private final Deque<Segment> freeSegments;
     private Segment current;
     private long releasedGeneration;
+ private long checkedGeneration;
+ private long spaceCheckNanos = System.nanoTime();
+ 
+ private volatile boolean isStopping;
 
     SegmentWriter(Disk disk, Path directory, int segmentBytes, RandomGenerator random, WalRecovery recovery)
             throws IOException {
@@ -64,7 +75,17 @@ final class SegmentWriter {
             }
             writeFrame(frame, current);
         }
+        if (System.nanoTime() - spaceCheckNanos > SPACE_CHECK_INTERVAL_NANOS || releasedGeneration != checkedGeneration) {
+            spaceCheckNanos = System.nanoTime();
+            checkedGeneration = releasedGeneration;
+            shrinkIfDiskIsLow();
+        }
         return positions;
+    }
+
+    /** Makes a write that waits for disk space fail. Any thread may call it. */
+    void stopWaiting() {
+        isStopping = true;
     }
 
     long getEndPosition() {
@@ -106,8 +127,46 @@ final class SegmentWriter {
 
     private void writeFrame(ByteBuffer frame, Segment segment) throws IOException {
         WalFormat.sealFrame(frame, segment);
-        segment.file.write(segment.endOffset, frame);
+        while (true) {
+            try {
+                segment.file.write(segment.endOffset, frame.duplicate());
+                break;
+            } catch (IOException e) {
+                waitForSpace(e);
+            }
+        }
+        
         segment.endOffset += frame.limit();
+    }
+
+    /** Rethrows {@code failure} unless the disk is full. Writes are synchronous, so repeating a whole frame is safe. */
+    private void waitForSpace(IOException failure) throws IOException {
+        if (isStopping || !String.valueOf(failure.getMessage()).contains("No space left on device")) {
+            throw failure;
+        }
+        
+        LockSupport.parkNanos(SPACE_CHECK_INTERVAL_NANOS);
+    }
+
+    /** Deletes the unused files if senders could otherwise wait for their space, in which case no rotation would. */
+    private void shrinkIfDiskIsLow() throws IOException {
+        int releasedCount = liveSegments.headMap(releasedGeneration).size();
+        if (releasedCount + freeSegments.size() <= LOW_DISK_FREE_SEGMENT_COUNT
+                || disk.measureSpace(directory).hasRoomForChanges((long) segmentBytes * (liveSegments.size() + freeSegments.size()))) {
+            return;
+        }
+        if (releasedCount > 0) {
+            current = startSegment(current.generation + 1);
+        }
+        while (freeSegments.size() > LOW_DISK_FREE_SEGMENT_COUNT) {
+            deleteFreeSegment();
+        }
+    }
+
+    private void deleteFreeSegment() throws IOException {
+        Segment surplus = freeSegments.removeLast();
+        surplus.file.close();
+        disk.deleteRecursively(surplus.path);
     }
 
     private Segment startSegment(long generation) throws IOException {
@@ -120,9 +179,7 @@ final class SegmentWriter {
         released.clear();
         // One deletion per rotation shrinks the directory after a peak without stalling writes.
         if (freeSegments.size() > Math.max(MIN_FREE_SEGMENT_COUNT, 2 * liveSegments.size())) {
-            Segment surplus = freeSegments.removeLast();
-            surplus.file.close();
-            disk.deleteRecursively(surplus.path);
+ deleteFreeSegment();
         }
         return segment;
     }

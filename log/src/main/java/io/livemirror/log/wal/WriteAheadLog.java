@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the records of all groups durable with group commit: one write is in progress at a time, and the next takes
- * every record that arrived meanwhile. Only the log thread calls it. A failed write is fatal, because the state of the
- * file is then unknown.
+ * every record that arrived meanwhile. Only the log thread calls it. A write waits while the disk is full. Any other
+ * failure is fatal, because the state of the file is then unknown.
  */
 public final class WriteAheadLog implements Closeable {
     private static final ThreadLocal<BlockBuffer> READ_BUFFER = ThreadLocal.withInitial(BlockBuffer::new);
@@ -175,6 +175,11 @@ public final class WriteAheadLog implements Closeable {
     /** Returns how long the write in progress has taken, or 0. */
     public long getWriteAgeNanos() {
         return writing ? environment.clock().getMonotonicNanos() - writeStartNanos : 0;
+    }
+
+    /** Makes a write that waits for disk space fail, so that the executors can stop. Any thread may call it. */
+    public void stopWaitingForSpace() {
+        writer.stopWaiting();
     }
 
     /** Closes the files. The executors must have stopped. */

@@ -33,7 +33,8 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
 
     private final Map<Long, Long> positions = new HashMap<>();
     private final RandomGenerator random = new SplittableRandom(1);
-    private WriteAheadLog wal;
+    private final FullDisk disk = new FullDisk();
+ private WriteAheadLog wal;
 
     @BeforeEach
     void openEmptyLog() throws IOException {
@@ -148,6 +149,29 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
     }
 
     @Test
+    void repeatsAWriteUntilTheDiskHasSpace() throws IOException {
+        disk.refusedWriteCount = 2;
+        writeEntries(1, 3, 1);
+        assertThat(disk.refusedWriteCount).isZero();
+        assertThat(recover().getEntriesFrom(1)).hasSize(3);
+
+        disk.refusedWriteCount = 1;
+        wal.stopWaitingForSpace();
+        assertThatThrownBy(() -> writeEntries(4, 4, 1)).hasMessageContaining("No space left");
+    }
+
+    @Test
+    void deletesReleasedSegmentsAtOnceIfTheDiskIsLow() throws IOException {
+        writeEntries(1, 100, 1);
+        assertThat(Disk.LOCAL.listFiles(directory)).hasSizeGreaterThan(10);
+        disk.freeBytes = 0;
+        wal.release(positions.get(100L));
+        wal.flush(this);
+        assertThat(Disk.LOCAL.listFiles(directory)).hasSizeLessThan(5);
+        assertThat(recover().getEntriesFrom(100)).hasSize(1);
+    }
+
+    @Test
     void droppedGroupIsNotRecovered() throws IOException {
         writeEntries(1, 3, 1);
         write(new WalRecord.Drop(GROUP_ID));
@@ -165,7 +189,7 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
             wal.close();
         }
         WalEnvironment environment = new WalEnvironment(
-                Disk.LOCAL, directory, Clock.SYSTEM, random, Runnable::run, Runnable::run, Runnable::run);
+                disk.createView(), directory, Clock.SYSTEM, random, Runnable::run, Runnable::run, Runnable::run);
         wal = new WriteAheadLog(environment, SEGMENT_BYTES, discardsCorruptSuffix);
     }
 

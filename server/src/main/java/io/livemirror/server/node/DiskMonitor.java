@@ -16,7 +16,8 @@ final class DiskMonitor implements AutoCloseable {
     private final DiskSpace space;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("disk-monitor").daemon().factory());
-    private boolean acceptedChanges = true;
+    private volatile long logBytes;
+ private boolean acceptedChanges = true;
 
     DiskMonitor(Path directory) {
         space = DiskSpace.measureDirectory(directory);
@@ -27,13 +28,17 @@ final class DiskMonitor implements AutoCloseable {
         return space;
     }
 
+    boolean hasRoomForChanges(long liveLogBytes) {
+        logBytes = liveLogBytes;
+        return space.hasRoomForChanges(liveLogBytes);
+    }
+
     private void refreshSpace() {
         space.refreshFreeBytes();
-        if (space.hasRoomFor(DiskSpace.Use.CHANGES) != acceptedChanges) {
+        if (space.hasRoomForChanges(logBytes) != acceptedChanges) {
             acceptedChanges = !acceptedChanges;
             LOGGER.warn(
-                    "The disk has {} MiB free, so senders {}",
-                    space.getFreeBytes() >> 20,
+                    "The disk has {} MiB free and the log has {} MiB, so senders {}", space.getFreeBytes() >> 20, logBytes >> 20,
                     acceptedChanges ? "continue" : "wait");
         }
     }

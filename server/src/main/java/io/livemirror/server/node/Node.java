@@ -85,7 +85,8 @@ final class Node {
 
     private final NodeConfig config;
     private final MemoryLayout memory;
-    private final DiskSpace diskSpace;
+    private final DiskMonitor diskMonitor;
+ private final DiskSpace diskSpace;
     private final @Nullable SecurityDirectory security;
     private final int coreCount = Runtime.getRuntime().availableProcessors();
     private final int networkThreadCount = Math.clamp(coreCount / 4, 1, 4);
@@ -96,7 +97,8 @@ final class Node {
     private Node(NodeConfig config) {
         this.config = config;
         memory = MemoryLayout.divide(config.memoryBytes());
-        diskSpace = addService(new DiskMonitor(config.dataDirectory())).getSpace();
+        diskMonitor = addService(new DiskMonitor(config.dataDirectory()));
+ diskSpace = diskMonitor.getSpace();
         security = config.securityDirectory() == null ? null : new SecurityDirectory(config.securityDirectory());
     }
 
@@ -145,7 +147,7 @@ final class Node {
                 storage,
                 fatalErrorHandler));
         addService(new DelayMonitor());
-        host.setDiskSpaceCheck(() -> diskSpace.hasRoomFor(DiskSpace.Use.CHANGES));
+        host.setDiskSpaceCheck(diskMonitor::hasRoomForChanges);
         LOGGER.info("Recovered {} MiB of log", host.getLogBytes() >> 20);
         QueryService queries = addService(QueryService.start(
                 QueryServiceOptions.createDefault(

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.host;
 
+import java.util.function.LongPredicate;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.IngestListener;
@@ -155,9 +156,9 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         return node.getStores();
     }
 
-    /** Makes senders wait while {@code check}, which must not block, finds no room on the disk. */
-    public void setDiskSpaceCheck(BooleanSupplier check) {
-        loop.execute(() -> node.getLog().setDiskSpaceCheck(check));
+    /** Makes senders wait while {@code check}, which must not block, finds no room on the disk for the live log's bytes. */
+    public void setDiskSpaceCheck(LongPredicate check) {
+        loop.execute(() -> node.getLog().setDiskSpaceCheck(() -> check.test(node.getLog().getWal().getLiveBytes())));
     }
 
     public ClusterWatermarks getWatermarks() {
@@ -246,7 +247,8 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         } catch (LivemirrorException e) {
             LOGGER.warn("Stopping before all stores have closed: {}", e.getMessage());
         }
-        List.of(restoreExecutor, readExecutor, writeExecutor).forEach(ExecutorService::close);
+        node.getLog().getWal().stopWaitingForSpace();
+ List.of(restoreExecutor, readExecutor, writeExecutor).forEach(ExecutorService::close);
         replayPool.close();
         catchUpExecutor.close();
         try {

@@ -1,0 +1,47 @@
+package io.livemirror.log.wal;
+
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.DiskFile;
+import io.livemirror.core.io.DiskSpace;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/** The local disk, with the free space and the number of refused synchronous writes that a test sets. */
+final class FullDisk {
+    long freeBytes = Long.MAX_VALUE;
+    int refusedWriteCount;
+
+    Disk createView() {
+        return createProxy(Disk.class, (_, method, arguments) -> switch (method.getName()) {
+            case "measureSpace" -> new DiskSpace(1L << 30, () -> freeBytes);
+            case "openSynchronousFile" -> wrapFile(Disk.LOCAL.openSynchronousFile((Path) arguments[0]));
+            default -> method.invoke(Disk.LOCAL, arguments);
+        });
+    }
+
+    private DiskFile wrapFile(DiskFile file) {
+        return createProxy(DiskFile.class, (_, method, arguments) -> {
+            if (method.getName().equals("write") && refusedWriteCount > 0) {
+                refusedWriteCount--;
+                ByteBuffer source = (ByteBuffer) arguments[1];
+                source.position(source.limit() / 2);
+                throw new IOException("No space left on device");
+            }
+            return method.invoke(file, arguments);
+        });
+    }
+
+    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
+            try {
+                return handler.invoke(proxy, method, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        }));
+    }
+}
