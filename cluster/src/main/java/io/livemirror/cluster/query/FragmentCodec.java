@@ -49,8 +49,7 @@ final class FragmentCodec {
     private static final byte FORMAT_VERSION = 1;
     private static final int MAX_REQUEST_BYTES = 256 << 20;
     private static final int MAX_NESTING_DEPTH = 100_000;
-    private static final int MAX_CACHED_HEADERS = 1024;
-    private static final int MAX_CACHED_HEADER_BYTES = 8 << 10;
+    
     private static final ObjectMapper MAPPER = SmileMapper.builder(SmileFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING_DEPTH)
@@ -66,8 +65,8 @@ final class FragmentCodec {
             .build();
 
     // Dashboards repeat their plans, and writing or parsing one costs as much as scanning a small table.
-    private final Map<Integer, EncodedHeader> encodedHeaders = new ConcurrentHashMap<>();
-    private final Map<UUID, Header> cachedHeaders = new ConcurrentHashMap<>();
+    private final HeaderCache<Integer, EncodedHeader> encodedHeaders = new HeaderCache<>();
+ private final HeaderCache<UUID, Header> cachedHeaders = new HeaderCache<>();
 
     /** A fragment without its rows, and the settings of its query. */
     record Header(
@@ -118,7 +117,7 @@ final class FragmentCodec {
                         runtime.memory().getLimitBytes(),
                         runtime.isAggregateCacheEnabled(),
                         runtime.counters() != null));
-        boolean isCacheable = parts.isEmpty() && header.content.length <= MAX_CACHED_HEADER_BYTES;
+        boolean isCacheable = parts.isEmpty() && header.content.length <= HeaderCache.MAX_HEADER_BYTES;
         parts.addFirst(header.content);
         ByteBuffer request = ByteBuffer.allocate(1
                         + parts.stream()
@@ -131,7 +130,7 @@ final class FragmentCodec {
 
     /** Returns whether a fragment of {@code gather} was encoded recently, possibly with other parameters. */
     boolean hasEncoded(Gather gather) {
-        return encodedHeaders.containsKey(System.identityHashCode(gather));
+        return encodedHeaders.findValue(System.identityHashCode(gather)) != null;
     }
 
     /** Reads the start of a request. {@link #decodeFragment} reads the rest. */
@@ -143,12 +142,12 @@ final class FragmentCodec {
         byte[] content = new byte[request.getInt()];
         request.get(content);
         UUID digest = computeDigest(content);
-        Header header = cachedHeaders.get(digest);
+        Header header = cachedHeaders.findValue(digest);
         if (header == null) {
             // The plan, and each operator's compiled form of it.
             ThreadBudget.holdBytes(3L * content.length);
             header = decodeValue(content, new TypeReference<Header>() {});
-            cacheHeader(cachedHeaders, digest, header, content);
+            cachedHeaders.putValue(digest, header, content.length);
         }
         return header;
     }
@@ -156,7 +155,7 @@ final class FragmentCodec {
     /** Returns the header, which is the whole request, with a {@linkplain FragmentRequest#cacheKey key}. */
     @Nullable
     Header findHeader(UUID cacheKey) {
-        return cachedHeaders.get(cacheKey);
+        return cachedHeaders.findValue(cacheKey);
     }
 
     /** A collision would run the wrong plan, so this is the first half of a cryptographic hash. */
@@ -172,24 +171,15 @@ final class FragmentCodec {
 
     /** A cached plan keeps its identity, so that finds the header of its last run without hashing the plan. */
     private EncodedHeader encodeHeader(Gather gather, Header header) {
-        EncodedHeader previous = encodedHeaders.get(System.identityHashCode(gather));
+        EncodedHeader previous = encodedHeaders.findValue(System.identityHashCode(gather));
         if (previous != null && previous.header.equals(header)) {
             return previous;
         }
         byte[] content = encodeValue(header);
         EncodedHeader encoded =
                 new EncodedHeader(header, content, computeDigest(content), ConcurrentHashMap.newKeySet());
-        cacheHeader(encodedHeaders, System.identityHashCode(gather), encoded, content);
+        encodedHeaders.putValue(System.identityHashCode(gather), encoded, content.length);
         return encoded;
-    }
-
-    private static <K, V> void cacheHeader(Map<K, V> cache, K key, V value, byte[] content) {
-        if (cache.size() >= MAX_CACHED_HEADERS) {
-            cache.clear();
-        }
-        if (content.length <= MAX_CACHED_HEADER_BYTES) {
-            cache.put(key, value);
-        }
     }
 
     static Fragment decodeFragment(Header header, ByteBuffer request, OperatorContext context) {

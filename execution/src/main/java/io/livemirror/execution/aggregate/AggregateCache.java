@@ -54,6 +54,9 @@ final class AggregateCache {
     private static final int MAX_UNSHARED_BYTES = 512 << 10;
     private static final long SHARING_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** The shapes of the queries, with their constants, are bounded apart from their partials. */
+    private static final long MAX_SHAPE_BYTES = HeapShare.AGGREGATE_CACHE.getBytes() / 8;
+
     private final int minPartialRowCount;
     private final DeletedRowCache deletedRows;
     private final long limitBytes;
@@ -61,6 +64,7 @@ final class AggregateCache {
     private final AtomicLong retainedBytes = new AtomicLong();
     private final Map<Shape, List<Query>> queriesByShape = new HashMap<>();
     private final SequencedSet<Query> queriesByLastUse = new LinkedHashSet<>();
+ private long totalShapeBytes;
 
     AggregateCache(long totalLimitBytes, Clock clock) {
         this(totalLimitBytes, clock, MIN_INITIAL_PARTIAL_ROW_COUNT);
@@ -82,7 +86,7 @@ final class AggregateCache {
         long nowNanos = clock.getMonotonicNanos();
         evictQueries(nowNanos);
         deletedRows.evictIdleTables();
-        List<Query> candidates = queriesByShape.computeIfAbsent(aggregate.shape(), _ -> new ArrayList<>());
+        List<Query> candidates = queriesByShape.getOrDefault(aggregate.shape(), List.of());
         Query query = null;
         double smallestShift = MAX_BOUND_SHIFT_MICROS;
         for (Query candidate : candidates) {
@@ -95,7 +99,11 @@ final class AggregateCache {
         boolean isRepeated = query != null;
         if (query == null) {
             query = new Query(aggregate.shape());
-            candidates.add(query);
+            if (query.shapeBytes > MAX_SHAPE_BYTES / 2) {
+                return null;
+            }
+            totalShapeBytes += query.shapeBytes;
+            queriesByShape.computeIfAbsent(query.shape, _ -> new ArrayList<>()).add(query);
         }
         query.timeRange = aggregate.timeRange();
         if (!isRepeated || nowNanos - query.lastUseNanos >= MIN_INTERVAL_NANOS) {
@@ -120,12 +128,13 @@ final class AggregateCache {
     private void evictQueries(long nowNanos) {
         for (Iterator<Query> queries = queriesByLastUse.iterator(); queries.hasNext(); ) {
             Query query = queries.next();
-            if (queriesByLastUse.size() < MAX_QUERY_COUNT
+            if (queriesByLastUse.size() < MAX_QUERY_COUNT && totalShapeBytes <= MAX_SHAPE_BYTES
                     && retainedBytes.get() <= limitBytes - limitBytes / 4
                     && nowNanos - query.lastUseNanos < MAX_IDLE_NANOS) {
                 return;
             }
             queries.remove();
+ totalShapeBytes -= query.shapeBytes;
             query.close();
             queriesByShape.computeIfPresent(query.shape, (_, siblings) -> {
                 siblings.remove(query);
@@ -174,6 +183,7 @@ final class AggregateCache {
     /** The partial aggregates of one query. */
     final class Query {
         private final Shape shape;
+ private final long shapeBytes;
         private final Map<Integer, SourcePartials> partialsBySource = new HashMap<>();
         private final LongAdder changedRowCount = new LongAdder();
         private volatile Run lastRun = new Run(0, 0);
@@ -189,6 +199,7 @@ final class AggregateCache {
 
         private Query(Shape shape) {
             this.shape = shape;
+ shapeBytes = shape.estimateRetainedBytes();
         }
 
         Run getLastRun() {

@@ -118,6 +118,8 @@ final class CachedScan implements MorselSource {
         private @Nullable BatchSink sink;
 
         private int maxGroupCount;
+ /** Whether a partial lacks rows whose states have been output, so that it must not be cached. */
+ private boolean hasOutputEarly;
 
         private Aggregator checkProgress(Aggregator aggregator) {
             // The sources that a long scan has finished need the changes since its snapshot too.
@@ -126,9 +128,10 @@ final class CachedScan implements MorselSource {
                 morsels.forEach(morsel -> morsel.requestRetention(morsel.partial));
             }
             boolean isShared = query.reportSourcePartial(aggregator);
-            if (aggregator.getGroupCount() <= maxGroupCount) {
+            if (aggregator.getGroupCount() <= maxGroupCount && aggregator.getRetainedBytes() <= query.getLimitBytes()) {
                 return aggregator;
             }
+            hasOutputEarly = true;
             if (!isShared) {
                 query.suspendCaching();
             }
@@ -228,7 +231,7 @@ final class CachedScan implements MorselSource {
 
         private void storeContent(CachedPartial partial, Content content, List<Batch> states) {
             partial.content =
-                    query.findSharedPartial() == null && query.resizePartial(partial, content.getRetainedBytes())
+                    !hasOutputEarly && query.findSharedPartial() == null && query.resizePartial(partial, content.getRetainedBytes())
                             ? content
                             : null;
             if (sink != null) {

@@ -55,7 +55,7 @@ final class PartialUpdater {
         OLD_SNAPSHOT
     }
 
-    /** {@code progressListener} runs after each row group that is added, and returns the aggregator to continue with. */
+    /** {@code progressListener} runs after each row group that is added or once the partial exceeds the cache, and returns the aggregator to continue with. */
     PartialUpdater(
             ScanAggregate aggregate,
             PartialLayout layout,
@@ -233,8 +233,8 @@ final class PartialUpdater {
 
         Content addNewRows() {
             for (TableHistory.Span span : history.listSpans(commonEndRowId, endRowId)) {
-                scanSpan(span, ranges, createAdder(aggregator));
-                visibleRowCount += countVisibleRows(List.of(span));
+                scanSpan(span, ranges, this::addBatch);
+ visibleRowCount += countVisibleRows(List.of(span));
                 aggregator = progressListener.apply(aggregator);
             }
             scanner.reportScannedRows();
@@ -246,6 +246,12 @@ final class PartialUpdater {
                     visibleRowCount,
                     aggregate.timeRange(),
                     previous.boundIndexes());
+        }
+
+        private void addBatch(Batch batch) {
+            if (addRows(aggregator, batch) > query.getLimitBytes()) {
+                aggregator = progressListener.apply(aggregator);
+            }
         }
 
         private void scanSpan(TableHistory.Span span, List<ColumnRange> spanRanges, BatchSink sink) {
@@ -274,13 +280,17 @@ final class PartialUpdater {
     }
 
     private BatchSink createAdder(Aggregator aggregator) {
-        return batch -> {
-            Batch input = projectRows(batch);
-            // The sources of a SharedPartial are updated in parallel.
-            synchronized (aggregator) {
-                aggregator.addRows(input);
-            }
-        };
+        return batch -> addRows(aggregator, batch);
+    }
+
+    /** Returns the bytes that {@code aggregator} then retains. */
+    private long addRows(Aggregator aggregator, Batch batch) {
+        Batch input = projectRows(batch);
+        // The sources of a SharedPartial are updated in parallel.
+        synchronized (aggregator) {
+            aggregator.addRows(input);
+            return aggregator.getRetainedBytes();
+        }
     }
 
     private Batch projectRows(Batch batch) {

@@ -40,7 +40,19 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
             List<DataType> inputTypes,
             List<Integer> groupColumns,
             List<AggregateCall> calls,
-            ZoneId timeZone) {}
+            ZoneId timeZone) {
+        private static final int BYTES_PER_CALL_OR_RANGE = 128;
+
+        long estimateRetainedBytes() {
+            List<Expression> expressions = new ArrayList<>(filter.predicates());
+            projections.forEach(expressions::addAll);
+            return PlanNodes.estimateRetainedBytes(new Project(scan, expressions))
+                    + (long) BYTES_PER_CALL_OR_RANGE * (calls.size() + filter.ranges().size());
+        }
+    }
+
+    /** The cache projects and aggregates whole batches, which wider queries must split. */
+    private static final int MAX_COLUMN_COUNT = 128;
 
     static @Nullable ScanAggregate tryCreate(Aggregate node, EvaluationContext context) {
         List<List<Expression>> projections = new ArrayList<>();
@@ -49,7 +61,7 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
             projections.addFirst(project.expressions());
             input = project.input();
         }
-        if (!(input instanceof TableScan scan) || node.step() == Aggregate.Step.FINAL) {
+        if (!(input instanceof TableScan scan) || node.step() == Aggregate.Step.FINAL || node.calls().size() > MAX_COLUMN_COUNT || projections.stream().anyMatch(expressions -> expressions.size() > MAX_COLUMN_COUNT)) {
             return null;
         }
         AggregateLayout layout = AggregateLayout.of(node, context);
