@@ -1,5 +1,6 @@
 package io.livemirror.session;
 
+import io.livemirror.core.thread.ThreadBudget;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -44,6 +45,8 @@ public final class OutputBuffer {
 
     /** Writes a length and the bytes, or the length -1 for null. */
     public void putValue(byte @Nullable [] value) {
+        // The text of a row can be far longer than its vectors. The buffer exists twice while it doubles.
+        ThreadBudget.reserveForVector(getLength(), 3);
         putInt(value == null ? -1 : value.length);
         if (value != null) {
             putBytes(value);

@@ -42,6 +42,9 @@ public abstract class ThreadBudget {
     /** Lets more urgent work have the core or the free heap. The thread may hold locks, so any wait must be bounded. */
     protected abstract void yieldIfDue();
 
+    /** Waits for the garbage collector if the heap is nearly full. A reservation does not bound the garbage of repeated values. */
+    protected void waitForHeap(long valueBytes) {}
+
     public static @Nullable ThreadBudget findCurrent() {
         return CURRENT.get();
     }
@@ -71,6 +74,7 @@ public abstract class ThreadBudget {
             throw new LivemirrorException(SqlState.OUT_OF_MEMORY, "a batch needs %d bytes".formatted(byteCount));
         }
         budget.growReservation(byteCount * copyCount);
+        budget.waitForHeap(byteCount);
         checkCancellation();
     }
 

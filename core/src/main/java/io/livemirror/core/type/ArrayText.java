@@ -1,5 +1,8 @@
 package io.livemirror.core.type;
 
+import java.util.function.UnaryOperator;
+import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import io.livemirror.core.thread.ThreadBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +18,9 @@ public final class ArrayText {
     private static final Pattern BOUNDS = Pattern.compile("(?:([-+]?\\d{1,10}):)?([-+]?\\d{1,10})]");
 
     private final String text;
-    private final List<@Nullable Object> elements = new ArrayList<>();
+    private final Consumer<@Nullable String> elementVisitor;
+    /** Receives each brace and comma. */
+    private final IntConsumer delimiterVisitor;
 
     /** By nesting depth, the number of items in each pair of braces. */
     private final Map<Integer, Integer> lengths = new HashMap<>();
@@ -23,15 +28,42 @@ public final class ArrayText {
     private int elementDepth = -1;
     private int index;
 
-    private ArrayText(String text) {
+    private ArrayText(String text, Consumer<@Nullable String> elementVisitor, IntConsumer delimiterVisitor) {
         this.text = text;
+        this.elementVisitor = elementVisitor;
+        this.delimiterVisitor = delimiterVisitor;
     }
 
     static List<@Nullable Object> parse(String text) {
-        return new ArrayText(text).readArray();
+        List<@Nullable Object> elements = new ArrayList<>();
+        List<ShapedArray.Dimension> dimensions = visitElements(text, element -> {
+            // Each element is a string, and then also a value.
+            ThreadBudget.reserveForObjects(2L * elements.size());
+            elements.add(element);
+        });
+        return ShapedArray.applyDimensions(elements, dimensions);
     }
 
-    private List<@Nullable Object> readArray() {
+    /** Passes each element to {@code visitor} without keeping it, and returns the dimensions. */
+    static List<ShapedArray.Dimension> visitElements(String text, Consumer<@Nullable String> visitor) {
+        return new ArrayText(text, visitor, _ -> {}).readArray();
+    }
+
+    /** Returns the normalized text after {@code mapper} has replaced each element that is not null. It keeps no element. */
+    static String rewriteElements(String text, UnaryOperator<String> mapper) {
+        StringBuilder items = new StringBuilder(text.length());
+        ArrayText reader = new ArrayText(
+                text,
+                element -> {
+                    items.append(element == null ? "NULL" : quoteElement(mapper.apply(element)));
+                    Values.checkByteCount(items.length());
+                },
+                items::appendCodePoint);
+        List<ShapedArray.Dimension> dimensions = reader.readArray();
+        return reader.elementDepth < 0 ? "{}" : addBounds(items.toString(), dimensions);
+    }
+
+    private List<ShapedArray.Dimension> readArray() {
         List<ShapedArray.Dimension> declared = new ArrayList<>();
         while (acceptCharacter('[')) {
             Matcher bounds = BOUNDS.matcher(text).region(index, text.length());
@@ -52,27 +84,30 @@ public final class ArrayText {
         }
         requireSyntax(index == text.length()
                 && (declared.isEmpty() || declared.equals(dimensions))
-                && (elements.isEmpty() || elementDepth == lengths.size() - 1));
-        return ShapedArray.applyDimensions(elements, dimensions);
+                && (elementDepth < 0 || elementDepth == lengths.size() - 1));
+ return dimensions;
     }
 
     /** Reads from after an opening brace through the closing one. */
     private void readItems(int depth) {
         requireSyntax(depth < MAX_DIMENSION_COUNT);
-        int itemCount = 0;
+        delimiterVisitor.accept('{');
+ int itemCount = 0;
         for (; !acceptCharacter('}'); itemCount++) {
-            requireSyntax(itemCount == 0 || acceptCharacter(','));
+            if (itemCount > 0) {
+ requireSyntax(acceptCharacter(','));
+ delimiterVisitor.accept(',');
+}
             if (acceptCharacter('{')) {
                 readItems(depth + 1);
             } else {
                 requireSyntax(elementDepth < 0 || elementDepth == depth);
                 elementDepth = depth;
-                // Each element is a string, and then also a value.
-                ThreadBudget.reserveForObjects(2L * elements.size());
-                elements.add(readElement());
+                elementVisitor.accept(readElement());
             }
         }
-        Integer expectedCount = lengths.put(depth, itemCount);
+        delimiterVisitor.accept('}');
+ Integer expectedCount = lengths.put(depth, itemCount);
         requireSyntax(expectedCount == null || expectedCount == itemCount);
     }
 
@@ -115,9 +150,12 @@ public final class ArrayText {
     }
 
     static String format(List<?> elements) {
-        List<ShapedArray.Dimension> dimensions = ShapedArray.getDimensions(elements);
         String items = ShapedArray.joinElements(
                 elements, "{", "}", element -> element == null ? "NULL" : quoteElement((String) element));
+        return addBounds(items, ShapedArray.getDimensions(elements));
+    }
+
+    private static String addBounds(String items, List<ShapedArray.Dimension> dimensions) {
         return dimensions.stream().allMatch(dimension -> dimension.lowerBound() == 1)
                 ? items
                 : ShapedArray.formatBounds(dimensions) + "=" + items;

@@ -47,7 +47,8 @@ public sealed interface JsonValue {
             if (escapeIndex >= 0) {
                 quoted.append('\\').append(JsonParser.ESCAPE_LETTERS.charAt(escapeIndex));
             } else if (character < ' ') {
-                quoted.append("\\u").append(HexFormat.of().toHexDigits(character));
+                Values.checkByteCount(quoted.length());
+ quoted.append("\\u").append(HexFormat.of().toHexDigits(character));
             } else {
                 quoted.append(character);
             }
@@ -74,6 +75,8 @@ public sealed interface JsonValue {
     }
 
     private static void appendValue(StringBuilder text, JsonValue json) {
+        // A document can refer to one subtree many times, so its text has no bound in its size.
+        Values.checkByteCount(text.length());
         String separator = "";
         switch (json) {
             case JsonNull _ -> text.append("null");

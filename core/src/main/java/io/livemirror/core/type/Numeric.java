@@ -65,6 +65,11 @@ public final class Numeric implements Comparable<Numeric> {
         return new Numeric(Category.FINITE, value.scale() < 0 ? value.setScale(0) : value);
     }
 
+    /** Returns about the length of the byte form. */
+    int estimateByteLength() {
+        return HEADER_LENGTH + value.precision() / 2;
+    }
+
     public static Numeric of(long value) {
         return new Numeric(Category.FINITE, BigDecimal.valueOf(value));
     }

@@ -54,7 +54,13 @@ public final class ShapedArray extends AbstractList<@Nullable Object> {
     /** Returns the text of the elements, separated by commas, with {@code prefix} and {@code suffix} around each dimension. */
     public static String joinElements(
             List<?> array, String prefix, String suffix, Function<@Nullable Object, String> formatter) {
-        List<String> items = array.stream().<String>map(formatter).toList();
+        List<String> items = new ArrayList<>();
+        long characterCount = 0;
+        for (Object element : array) {
+            items.add(formatter.apply(element));
+            characterCount += items.getLast().length();
+            Values.checkByteCount(characterCount);
+        }
         for (Dimension dimension : getDimensions(array).reversed()) {
             List<String> groups = new ArrayList<>();
             for (int start = 0; start < items.size(); start += dimension.length) {

@@ -41,9 +41,13 @@ public final class TextFormat {
 
     /** Parses a value of a type whose physical type is BYTES, to the form in which a table stores it. */
     public static byte[] parseBytes(DataType type, String text, ZoneId zone) {
-        Object value = parseObject(type, text, zone);
-        return Values.toBytes(
-                type.kind() == TypeKind.ARRAY ? formatObject(type.withDetails(null), value, ZoneOffset.UTC) : value);
+        if (type.kind() != TypeKind.ARRAY) {
+            return Values.toBytes(parseObject(type, text, zone));
+        }
+        Utf8.checkText(text);
+        DataType elementType = type.getElementType();
+        DataType storedType = type.withDetails(null).getElementType();
+        return ArrayText.rewriteElements(text, element -> formatObject(storedType, parseObject(elementType, element, zone), ZoneOffset.UTC)).getBytes(UTF_8);
     }
 
     /** A stored array has its money in the C locale, and may have an enum label that is newer than {@code type}. */

@@ -39,7 +39,8 @@ public final class ValueValidator {
         return switch (type.kind()) {
             case BYTEA -> true;
             case UUID -> length == 16;
-            case MONEY, INET, CIDR, ARRAY ->
+            case ARRAY -> Utf8.isValidText(data, start, length) && isValidArray(type, data, start, length);
+ case MONEY, INET, CIDR ->
                 Utf8.isValidText(data, start, length) && isCanonicalText(type, data, start, length);
             case TEXT, VARCHAR, CITEXT, ENUM, OPAQUE -> isValidString(type, data, start, length);
             case CHAR ->
@@ -85,13 +86,25 @@ public final class ValueValidator {
     }
 
     /** An array is compared by its elements, so any text that parses will do. */
+    private static boolean isValidArray(DataType type, byte[] data, int start, int length) {
+        DataType elementType = type.withDetails(null).getElementType();
+        try {
+            ArrayText.visitElements(new String(data, start, length, UTF_8), element -> {
+                if (element != null) {
+                    TextFormat.parseObject(elementType, element, ZoneOffset.UTC);
+                }
+            });
+            return ArrayText.isTextForm(data[start]);
+        } catch (LivemirrorException invalid) {
+            return false;
+        }
+    }
+
     private static boolean isCanonicalText(DataType type, byte[] data, int start, int length) {
         try {
             Object value = TextFormat.parseObject(
                     type.withDetails(null), new String(data, start, length, UTF_8), ZoneOffset.UTC);
-            return type.kind() == TypeKind.ARRAY
-                    ? ArrayText.isTextForm(data[start])
-                    : Arrays.equals(Values.toBytes(value), Arrays.copyOfRange(data, start, start + length));
+            return Arrays.equals(Values.toBytes(value), Arrays.copyOfRange(data, start, start + length));
         } catch (LivemirrorException invalid) {
             return false;
         }

@@ -180,7 +180,8 @@ public final class Values {
         return switch (value) {
             case String text -> text.length();
             case byte[] bytes -> bytes.length;
-            case null, default -> 0;
+ case Numeric numeric -> numeric.estimateByteLength();
+ case null, default -> 0;
         };
     }
 
@@ -256,8 +257,11 @@ public final class Values {
     /** Applies {@code mapper} to each element of {@code array} that is not null. */
     public static List<@Nullable Object> mapElements(Object array, Function<Object, @Nullable Object> mapper) {
         List<@Nullable Object> mapped = new ArrayList<>();
+        long byteCount = 0;
         for (Object element : (List<?>) array) {
             mapped.add(element == null ? null : mapper.apply(element));
+            byteCount += estimateLength(mapped.getLast());
+            checkByteCount(byteCount);
         }
         return array instanceof ShapedArray shaped
                 ? ShapedArray.applyDimensions(mapped, ShapedArray.getDimensions(shaped))

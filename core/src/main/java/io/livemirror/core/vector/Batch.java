@@ -1,5 +1,7 @@
 package io.livemirror.core.vector;
 
+import java.util.function.Consumer;
+import io.livemirror.core.thread.ThreadBudget;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 
@@ -7,6 +9,9 @@ import java.util.function.ObjLongConsumer;
 public record Batch(ColumnVector[] columns, int rowCount) {
     /** The number of rows that operators aim to put in one batch. */
     public static final int TARGET_ROW_COUNT = 2048;
+
+    /** An operator that adds many columns splits its input so that each batch has at most this many values. */
+    private static final int MAX_VALUE_COUNT = 64 * TARGET_ROW_COUNT;
 
     /** Returns the first {@code columnCount} columns. */
     public Batch keepLeadingColumns(int columnCount) {
@@ -52,9 +57,20 @@ public record Batch(ColumnVector[] columns, int rowCount) {
             return;
         }
         int partRowCount = (int) Math.max(1, rowCount / (byteCount / maxBytes + 1));
-        for (int start = 0; start < rowCount; start += partRowCount) {
-            int count = Math.min(partRowCount, rowCount - start);
-            select(Vectors.createRange(start, count), count).splitBySize(maxBytes, consumer);
+        splitByRowCount(partRowCount, part -> part.splitBySize(maxBytes, consumer));
+    }
+
+    /** Passes consecutive parts of at most {@code maxRowCount} rows to {@code consumer}. */
+    public void splitByRowCount(int maxRowCount, Consumer<Batch> consumer) {
+        for (int start = 0; start < rowCount; start += maxRowCount) {
+            ThreadBudget.checkCancellation();
+            int count = Math.min(maxRowCount, rowCount - start);
+            consumer.accept(select(Vectors.createRange(start, count), count));
         }
+    }
+
+    /** Returns how many rows of {@code columnCount} fixed-width columns fit in {@link #MAX_VALUE_COUNT}. */
+    public static int computeMaxRowCount(int columnCount) {
+        return Math.max(1, MAX_VALUE_COUNT / Math.max(1, columnCount));
     }
 }

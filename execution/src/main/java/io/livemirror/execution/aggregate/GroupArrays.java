@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.util.Arrays;
@@ -7,6 +8,7 @@ import java.util.Arrays;
 /** Grows the arrays that hold one or more elements per group. New elements are zero. */
 final class GroupArrays {
     private static final int MAX_LENGTH = 1 << 30;
+ private static final int MAX_UNGUARDED_LENGTH = 1 << 10;
 
     private GroupArrays() {}
 
@@ -33,6 +35,11 @@ final class GroupArrays {
                     "an aggregate needs %d array elements, above the limit of %d"
                             .formatted(requiredLength, MAX_LENGTH));
         }
-        return Math.clamp(2L * currentLength, (int) requiredLength, MAX_LENGTH);
+        int length = Math.clamp(2L * currentLength, (int) requiredLength, MAX_LENGTH);
+        if (length > MAX_UNGUARDED_LENGTH) {
+            // All arrays of a table double in one batch, and its owner reserves them only afterwards.
+            HeapGuard.SYSTEM.waitIfNearlyFull();
+        }
+        return length;
     }
 }

@@ -30,7 +30,9 @@ import java.util.Objects;
 
 /** Turns expressions into trees of vectorized evaluators. */
 public final class ExpressionCompiler {
-    /** Each of these keeps a vector of a whole batch. */
+    static final int MAX_UNRESERVED_ARGUMENT_COUNT = 8;
+
+/** Each of these keeps a vector of a whole batch. */
     private static final int MAX_CACHED_LITERAL_COUNT = 64;
 
     private final EvaluationContext context;
@@ -119,7 +121,7 @@ public final class ExpressionCompiler {
         Evaluator[] evaluators = arguments.stream().map(this::compileNode).toArray(Evaluator[]::new);
         return batch -> {
             ColumnVector[] vectors = new ColumnVector[evaluators.length];
-            long heldBytes = 0;
+            long heldBytes = holdArguments(vectors.length, batch.rowCount());
             try {
                 for (int index = 0; index < vectors.length; index++) {
                     vectors[index] = evaluators[index].evaluate(batch);
@@ -135,6 +137,17 @@ public final class ExpressionCompiler {
                 ThreadBudget.holdBytes(-heldBytes);
             }
         };
+    }
+
+    /** Holds the fixed-width parts of a call's argument vectors if it has many, and returns their bytes. */
+    private static long holdArguments(int argumentCount, int rowCount) {
+        if (argumentCount <= MAX_UNRESERVED_ARGUMENT_COUNT) {
+            return 0;
+        }
+        long byteCount = (long) Long.BYTES * argumentCount * rowCount;
+        ThreadBudget.reserveForVector(byteCount, 1);
+        ThreadBudget.holdBytes(byteCount);
+        return byteCount;
     }
 
     private static ColumnVector negateBooleans(ColumnVector[] arguments, int rowCount) {

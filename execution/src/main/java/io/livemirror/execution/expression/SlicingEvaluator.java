@@ -23,14 +23,14 @@ final class SlicingEvaluator implements Evaluator {
         this.type = type;
     }
 
-    /** Returns {@code evaluator} itself if {@code expression} computes no string. */
+    /** Returns {@code evaluator} itself if {@code expression} computes no string and has no call with many arguments. */
     static Evaluator wrapIfNeeded(Evaluator evaluator, Expression expression) {
-        boolean computesStrings = Expressions.containsNode(
+        boolean mayNeedSlices = Expressions.containsNode(
                 expression,
-                node -> node instanceof Expression.Call
-                        && node.type().getPhysicalType() == PhysicalType.BYTES
-                        && node.type().kind() != TypeKind.NUMERIC);
-        return computesStrings ? new SlicingEvaluator(evaluator, expression.type()) : evaluator;
+                node -> node instanceof Expression.Call call
+                        && (call.arguments().size() > ExpressionCompiler.MAX_UNRESERVED_ARGUMENT_COUNT
+                        || (call.type().getPhysicalType() == PhysicalType.BYTES && call.type().kind() != TypeKind.NUMERIC)));
+        return mayNeedSlices ? new SlicingEvaluator(evaluator, expression.type()) : evaluator;
     }
 
     @Override

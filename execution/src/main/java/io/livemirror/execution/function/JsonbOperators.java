@@ -1,5 +1,6 @@
 package io.livemirror.execution.function;
 
+import io.livemirror.core.type.Values;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
@@ -50,7 +51,7 @@ final class JsonbOperators {
                 "jsonb_set(jsonb, text[], jsonb, bool) jsonb",
                 row -> replaceInDocument(row, row.getJson(2), row.getBoolean(3)));
         registry.addFunction("jsonb_strip_nulls(jsonb) jsonb", row -> stripNulls(row.getJson(0)));
-        registry.addFunction("jsonb_pretty(jsonb) text", row -> formatIndented(row.getJson(0), "\n"));
+        registry.addFunction("jsonb_pretty(jsonb) text", row -> formatIndented(row.getJson(0)));
         JsonPathFunctions.register(registry);
         registry.addUnsupported("jsonb_strip_nulls(jsonb, bool)", "@@(text, text)", "?|(unknown, unknown)");
     }
@@ -197,20 +198,36 @@ final class JsonbOperators {
         };
     }
 
-    private static String formatIndented(JsonValue json, String lineStart) {
+    private static String formatIndented(JsonValue json) {
+        StringBuilder text = new StringBuilder();
+        appendIndented(text, json, "\n");
+        return text.toString();
+    }
+
+    private static void appendIndented(StringBuilder text, JsonValue json, String lineStart) {
+        Values.checkByteCount(text.length());
         String innerStart = lineStart + "    ";
-        return switch (json) {
-            case JsonArray(List<JsonValue> elements) ->
-                elements.stream()
-                        .map(element -> innerStart + formatIndented(element, innerStart))
-                        .collect(Collectors.joining(",", "[", lineStart + "]"));
-            case JsonObject(Map<String, JsonValue> members) ->
-                members.entrySet().stream()
-                        .map(member -> innerStart + JsonValue.quoteString(member.getKey()) + ": "
-                                + formatIndented(member.getValue(), innerStart))
-                        .collect(Collectors.joining(",", "{", lineStart + "}"));
-            default -> json.format();
-        };
+        String separator = "";
+        switch (json) {
+            case JsonArray(List<JsonValue> elements) -> {
+                text.append('[');
+                for (JsonValue element : elements) {
+                    appendIndented(text.append(separator).append(innerStart), element, innerStart);
+                    separator = ",";
+                }
+                text.append(lineStart).append(']');
+            }
+            case JsonObject(Map<String, JsonValue> members) -> {
+                text.append('{');
+                for (Map.Entry<String, JsonValue> member : members.entrySet()) {
+                    text.append(separator).append(innerStart).append(JsonValue.quoteString(member.getKey()));
+                    appendIndented(text.append(": "), member.getValue(), innerStart);
+                    separator = ",";
+                }
+                text.append(lineStart).append('}');
+            }
+            default -> text.append(json.format());
+        }
     }
 
     private static LivemirrorException createWrongType(String action, JsonValue json) {

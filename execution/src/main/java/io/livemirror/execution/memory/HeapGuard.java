@@ -16,6 +16,9 @@ public final class HeapGuard {
     /** A node's collector is told to stay below this share of the heap. */
     public static final double MAX_USED_FRACTION = 0.85;
 
+    /** Short statements and small allocations continue up to this share. */
+    private static final double NEARLY_FULL_FRACTION = 0.9;
+
     private static final double MAX_LIVE_FRACTION = 0.8;
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long FULL_COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -51,6 +54,13 @@ public final class HeapGuard {
                 return;
             }
             LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
+        }
+    }
+
+    /** Like {@link #waitForFreeHeap}, for work whose latency matters until allocations are about to stall. */
+    public void waitIfNearlyFull() {
+        if (sampleUsedBytes(System.nanoTime()) > NEARLY_FULL_FRACTION * heapBytes) {
+            waitForFreeHeap(0);
         }
     }
 

@@ -14,6 +14,15 @@ public abstract class PooledThreadBudget extends ThreadBudget {
     }
 
     @Override
+    protected final void waitForHeap(long valueBytes) {
+        if (valueBytes > MIN_GUARDED_BYTES) {
+            HeapGuard.SYSTEM.waitForFreeHeap(0);
+        } else {
+            HeapGuard.SYSTEM.waitIfNearlyFull();
+        }
+    }
+
+    @Override
     protected final void resizeReservation(long byteCount) {
         long previousBytes = reservation.getReservedBytes();
         reservation.resize(byteCount, "a computation on long values");

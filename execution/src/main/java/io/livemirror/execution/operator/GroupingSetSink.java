@@ -1,5 +1,6 @@
 package io.livemirror.execution.operator;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
@@ -22,7 +23,12 @@ public final class GroupingSetSink extends StreamingSink {
     @Override
     public void accept(Batch batch) {
         int groupColumnCount = node.groupColumns().size();
+        if (batch.rowCount() > Batch.computeMaxRowCount(groupColumnCount)) {
+            batch.splitByRowCount(Batch.computeMaxRowCount(groupColumnCount), this::accept);
+            return;
+        }
         for (int setIndex = 0; setIndex < node.groupingSets().size(); setIndex++) {
+            ThreadBudget.checkCancellation();
             ColumnVector[] added = new ColumnVector[groupColumnCount + 1];
             for (int index = 0; index < groupColumnCount; index++) {
                 int column = node.groupColumns().get(index);

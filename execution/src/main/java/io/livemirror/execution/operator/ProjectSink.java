@@ -8,14 +8,20 @@ import java.util.List;
 /** Outputs one column per expression. */
 public final class ProjectSink extends StreamingSink {
     private final Projection projection;
+ private final int maxRowCount;
 
     public ProjectSink(List<Expression> expressions, EvaluationContext context, BatchSink output) {
         super(output);
         projection = new Projection(expressions, context);
+ maxRowCount = Batch.computeMaxRowCount((int) expressions.stream().filter(expression -> !(expression instanceof Expression.ColumnReference)).count());
     }
 
     @Override
     public void accept(Batch batch) {
-        output.accept(projection.projectRows(batch));
+        if (batch.rowCount() > maxRowCount) {
+            batch.splitByRowCount(maxRowCount, this::accept);
+        } else {
+            output.accept(projection.projectRows(batch));
+        }
     }
 }

@@ -29,13 +29,11 @@ public final class SplittingSink extends StreamingSink {
             output.accept(batch);
             return;
         }
-        int half = rowCount / 2;
-        accept(batch.select(Vectors.createRange(0, half), half));
-        accept(batch.select(Vectors.createRange(half, rowCount - half), rowCount - half));
+        batch.splitByRowCount(Math.ceilDiv(rowCount, 2), this::accept);
     }
 
     private static long countValueBytes(Batch batch) {
-        long byteCount = 0;
+        long byteCount = (long) Long.BYTES * batch.rowCount() * batch.columns().length;
         for (ColumnVector column : batch.columns()) {
             if (column instanceof BytesVector bytes) {
                 byteCount += bytes.sumLengths(0, batch.rowCount());

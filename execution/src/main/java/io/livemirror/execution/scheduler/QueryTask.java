@@ -180,6 +180,8 @@ public final class QueryTask {
             }
             if (thread.isInBackground()) {
                 HeapGuard.SYSTEM.waitForFreeHeap(0);
+            } else if (isParallel) {
+                HeapGuard.SYSTEM.waitIfNearlyFull();
             }
         }
         throwIfCancelled();

@@ -1,5 +1,7 @@
 package io.livemirror.sql.binder;
 
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.expression.Expression;
@@ -15,6 +17,11 @@ final class ExpressionSizes {
     private final IdentityHashMap<Expression, Long> nodeCounts = new IdentityHashMap<>();
 
     void checkSize(Expression expression) {
+ThreadBudget.checkCancellation();
+        if (expression instanceof Literal literal && literal.type().kind() == TypeKind.NUMERIC) {
+            // An exponent makes the value far longer than the text that was reserved.
+            ThreadBudget.holdBytes(literal.bytesValue().length);
+        }
         if (countNodes(expression) > MAX_NODE_COUNT) {
             throw new LivemirrorException(
                     SqlState.STATEMENT_TOO_COMPLEX, "expression exceeds the limit of " + MAX_NODE_COUNT + " nodes");

@@ -1,5 +1,6 @@
 package io.livemirror.sql.binder;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -27,6 +28,8 @@ import java.util.Set;
 /** Binds a name in a FROM clause to a WITH query, a table or a view, and records what the query reads of it. */
 final class RelationBinder {
     private static final String SOURCE_COLUMN_NAME = "_source";
+    /** The syntax tree, bound expressions and plan of a view, which exist once for each reference to it. */
+    private static final int BYTES_PER_VIEW_CHARACTER = 32;
 
     private final BindingContext context;
 
@@ -35,7 +38,8 @@ final class RelationBinder {
     }
 
     BoundFrom bindTable(FromItem.Table table, Scope scope) {
-        QualifiedName name = table.name();
+        context.allocator.reserveColumnSets();
+ QualifiedName name = table.name();
         Scope.CommonTable commonTable = name.schemaName() == null ? scope.findCommonTable(name.name()) : null;
         if (commonTable != null) {
             List<NamedColumn> columns = commonTable.columns().stream()
@@ -110,7 +114,8 @@ final class RelationBinder {
             throw new LivemirrorException(
                     SqlState.INVALID_RECURSION, "infinite recursion detected in view \"" + view.name() + "\"");
         }
-        context.openViews.addLast(view);
+        ThreadBudget.holdBytes((long) BYTES_PER_VIEW_CHARACTER * view.queryText().length());
+ context.openViews.addLast(view);
         try {
             BoundQuery query = new QueryBinder(context)
                     .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY);

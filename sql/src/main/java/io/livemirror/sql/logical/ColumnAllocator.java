@@ -1,5 +1,6 @@
 package io.livemirror.sql.logical;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
@@ -11,7 +12,9 @@ public final class ColumnAllocator {
     /** Bounds planning time and memory, which nested views can otherwise multiply. */
     public static final int MAX_COLUMN_COUNT = 100_000;
 
-    private int nextId;
+    private static final int COLUMN_SETS_PER_RELATION = 4;
+
+ private int nextId;
 
     public int allocateId() {
         if (nextId == MAX_COLUMN_COUNT) {
@@ -20,6 +23,12 @@ public final class ColumnAllocator {
                     "query exceeds the limit of " + MAX_COLUMN_COUNT + " columns in all its tables and subqueries");
         }
         return nextId++;
+    }
+
+    /** Reserves the column sets of one more relation's plan nodes. Each has a bit for every id so far. */
+    public void reserveColumnSets() {
+        ThreadBudget.holdBytes((long) COLUMN_SETS_PER_RELATION * nextId / Byte.SIZE);
+        ThreadBudget.checkCancellation();
     }
 
     public ColumnReference allocateColumn(DataType type) {

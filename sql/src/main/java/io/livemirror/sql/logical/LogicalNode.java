@@ -1,5 +1,6 @@
 package io.livemirror.sql.logical;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Literal;
@@ -73,6 +74,7 @@ public final class LogicalNode {
     }
 
     public LogicalNode mapInputs(UnaryOperator<LogicalNode> mapper) {
+ThreadBudget.checkCancellation();
         List<LogicalNode> newInputs = new ArrayList<>();
         for (LogicalNode input : inputs) {
             newInputs.add(mapper.apply(input));

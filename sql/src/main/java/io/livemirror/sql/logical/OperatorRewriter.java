@@ -1,5 +1,6 @@
 package io.livemirror.sql.logical;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.plan.WindowFrame;
@@ -58,6 +59,7 @@ public record OperatorRewriter(
     }
 
     public LogicalOperator rewriteOperator(LogicalOperator operator) {
+ThreadBudget.checkCancellation();
         return switch (operator) {
             case Scan scan -> new Scan(scan.table(), scan.statistics(), mapColumns(scan.columns()));
             case VirtualScan scan -> new VirtualScan(scan.qualifiedName(), mapColumns(scan.columns()));

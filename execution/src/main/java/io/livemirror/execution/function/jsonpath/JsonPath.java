@@ -24,7 +24,7 @@ public final class JsonPath {
     public List<JsonValue> findItems(JsonValue document, Map<String, JsonValue> variables, boolean isSilent) {
         List<JsonValue> items = new ArrayList<>();
         try {
-            createEvaluator(document, variables, isSilent).visitItems(root, items::add);
+            createEvaluator(document, variables, isSilent).visitItems(root, PathEvaluator.createCollector(items));
         } catch (LivemirrorException exception) {
             if (!isSilent || !PathEvaluator.isDataException(exception)) {
                 throw exception;

@@ -1,5 +1,6 @@
 package io.livemirror.execution.function.jsonpath;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
@@ -37,6 +38,14 @@ record PathEvaluator(
         int lastIndex) {
     static boolean isDataException(LivemirrorException exception) {
         return exception.getSqlState().getCode().startsWith("22");
+    }
+
+    /** Returns a visitor that reserves memory for each item and adds it to {@code items}. */
+    static Predicate<JsonValue> createCollector(List<JsonValue> items) {
+        return item -> {
+            ThreadBudget.reserveForObjects(items.size());
+            return items.add(item);
+        };
     }
 
     PathEvaluator suppressErrors() {
@@ -77,13 +86,13 @@ record PathEvaluator(
 
     List<JsonValue> listItems(PathNode node) {
         List<JsonValue> items = new ArrayList<>();
-        visitItems(node, items::add);
+        visitItems(node, createCollector(items));
         return items;
     }
 
     List<JsonValue> listOperands(PathNode node) {
         List<JsonValue> items = new ArrayList<>();
-        visitItems(node, item -> visitUnwrapped(item, items::add));
+        visitItems(node, item -> visitUnwrapped(item, createCollector(items)));
         return items;
     }
 
@@ -93,7 +102,8 @@ record PathEvaluator(
     }
 
     private boolean applyAccessor(PathNode.Accessor accessor, JsonValue input, Predicate<JsonValue> visitor) {
-        return switch (accessor) {
+        ThreadBudget.checkCancellation();
+ return switch (accessor) {
             case PathNode.Member member ->
                 visitUnwrapped(input, item -> {
                     JsonValue value =
