@@ -75,7 +75,8 @@ public final class SessionActivity {
 
     synchronized void startStatement(String text, long timeoutMicros) {
         isRunning = true;
-        statementText = text;
+        // An idle session would otherwise retain its last statement, which is no longer reserved.
+        statementText = truncateText(text);
         startMicros = clock.getWallMicros();
         startNanos = clock.getMonotonicNanos();
         snapshotMicros = null;
@@ -134,7 +135,7 @@ public final class SessionActivity {
                 truncateText(applicationName),
                 clientAddress,
                 isRunning ? SessionStatus.ACTIVE : isInTransaction ? "idle in transaction" : "idle",
-                truncateText(statementText),
+                statementText,
                 connectedMicros,
                 startMicros,
                 getRunningNanos() / 1000,

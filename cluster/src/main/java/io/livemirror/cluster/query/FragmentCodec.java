@@ -49,7 +49,7 @@ final class FragmentCodec {
     private static final byte FORMAT_VERSION = 1;
     private static final int MAX_REQUEST_BYTES = 256 << 20;
     private static final int MAX_NESTING_DEPTH = 100_000;
-    
+
     private static final ObjectMapper MAPPER = SmileMapper.builder(SmileFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING_DEPTH)
@@ -66,7 +66,7 @@ final class FragmentCodec {
 
     // Dashboards repeat their plans, and writing or parsing one costs as much as scanning a small table.
     private final HeaderCache<Integer, EncodedHeader> encodedHeaders = new HeaderCache<>();
- private final HeaderCache<UUID, Header> cachedHeaders = new HeaderCache<>();
+    private final HeaderCache<UUID, Header> cachedHeaders = new HeaderCache<>();
 
     /** A fragment without its rows, and the settings of its query. */
     record Header(

@@ -1,13 +1,13 @@
 package io.livemirror.core.type;
 
-import java.util.function.UnaryOperator;
-import java.util.function.IntConsumer;
-import java.util.function.Consumer;
 import io.livemirror.core.thread.ThreadBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -85,19 +85,19 @@ public final class ArrayText {
         requireSyntax(index == text.length()
                 && (declared.isEmpty() || declared.equals(dimensions))
                 && (elementDepth < 0 || elementDepth == lengths.size() - 1));
- return dimensions;
+        return dimensions;
     }
 
     /** Reads from after an opening brace through the closing one. */
     private void readItems(int depth) {
         requireSyntax(depth < MAX_DIMENSION_COUNT);
         delimiterVisitor.accept('{');
- int itemCount = 0;
+        int itemCount = 0;
         for (; !acceptCharacter('}'); itemCount++) {
             if (itemCount > 0) {
- requireSyntax(acceptCharacter(','));
- delimiterVisitor.accept(',');
-}
+                requireSyntax(acceptCharacter(','));
+                delimiterVisitor.accept(',');
+            }
             if (acceptCharacter('{')) {
                 readItems(depth + 1);
             } else {
@@ -107,7 +107,7 @@ public final class ArrayText {
             }
         }
         delimiterVisitor.accept('}');
- Integer expectedCount = lengths.put(depth, itemCount);
+        Integer expectedCount = lengths.put(depth, itemCount);
         requireSyntax(expectedCount == null || expectedCount == itemCount);
     }
 

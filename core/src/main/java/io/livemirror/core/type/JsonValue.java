@@ -48,7 +48,7 @@ public sealed interface JsonValue {
                 quoted.append('\\').append(JsonParser.ESCAPE_LETTERS.charAt(escapeIndex));
             } else if (character < ' ') {
                 Values.checkByteCount(quoted.length());
- quoted.append("\\u").append(HexFormat.of().toHexDigits(character));
+                quoted.append("\\u").append(HexFormat.of().toHexDigits(character));
             } else {
                 quoted.append(character);
             }

@@ -47,7 +47,10 @@ public final class TextFormat {
         Utf8.checkText(text);
         DataType elementType = type.getElementType();
         DataType storedType = type.withDetails(null).getElementType();
-        return ArrayText.rewriteElements(text, element -> formatObject(storedType, parseObject(elementType, element, zone), ZoneOffset.UTC)).getBytes(UTF_8);
+        return ArrayText.rewriteElements(
+                        text,
+                        element -> formatObject(storedType, parseObject(elementType, element, zone), ZoneOffset.UTC))
+                .getBytes(UTF_8);
     }
 
     /** A stored array has its money in the C locale, and may have an enum label that is newer than {@code type}. */

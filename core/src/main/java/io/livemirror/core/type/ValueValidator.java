@@ -40,7 +40,7 @@ public final class ValueValidator {
             case BYTEA -> true;
             case UUID -> length == 16;
             case ARRAY -> Utf8.isValidText(data, start, length) && isValidArray(type, data, start, length);
- case MONEY, INET, CIDR ->
+            case MONEY, INET, CIDR ->
                 Utf8.isValidText(data, start, length) && isCanonicalText(type, data, start, length);
             case TEXT, VARCHAR, CITEXT, ENUM, OPAQUE -> isValidString(type, data, start, length);
             case CHAR ->

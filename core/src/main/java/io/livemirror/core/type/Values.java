@@ -180,8 +180,8 @@ public final class Values {
         return switch (value) {
             case String text -> text.length();
             case byte[] bytes -> bytes.length;
- case Numeric numeric -> numeric.estimateByteLength();
- case null, default -> 0;
+            case Numeric numeric -> numeric.estimateByteLength();
+            case null, default -> 0;
         };
     }
 

@@ -1,8 +1,8 @@
 package io.livemirror.core.vector;
 
-import java.util.function.Consumer;
 import io.livemirror.core.thread.ThreadBudget;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /** Rows in columnar form. A consumer never modifies a batch, and copies what it keeps after the call that gave it. */

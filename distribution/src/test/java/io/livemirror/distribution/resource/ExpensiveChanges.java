@@ -54,6 +54,20 @@ final class ExpensiveChanges implements AutoCloseable {
                 .collect(Collectors.joining(", ", "CREATE TABLE wide (id bigint PRIMARY KEY, ", ")")));
         cluster.execute("CREATE TABLE document (id bigint PRIMARY KEY, revision bigint, body text, attachment text)");
         cluster.execute("CREATE TABLE counter (id bigint PRIMARY KEY, value bigint)");
+        cluster.execute("CREATE TABLE collection (id bigint PRIMARY KEY, members jsonb, elements int[])");
+    }
+
+    /** Sends a row whose two values have {@code elementCount} elements each, which every replica must validate. */
+    void insertCollection(int elementCount) {
+        ChangeRow row = new ChangeRow(client.getTable("collection"));
+        row.setLong(0, 1);
+        row.setText(1, "[" + "1,".repeat(elementCount - 1) + "1]");
+        row.setText(2, "{" + "1,".repeat(elementCount - 1) + "1}");
+        commitChanges(() -> writer.insert(row));
+    }
+
+    long getSequence() {
+        return sequence;
     }
 
     void insertWideRows(IntStream ids) {

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Generates legal statements that ask for much memory, CPU time or disk, each with the answer that it must give. */
 final class ExpensiveStatements {
@@ -17,17 +19,24 @@ final class ExpensiveStatements {
     private static final int ROW_COUNT = ExpensiveChanges.WIDE_ROW_COUNT;
 
     private final Random random;
-    private final List<Supplier<GeneratedStatement>> generators = new ArrayList<>();
+    private final List<Function<IntUnaryOperator, GeneratedStatement>> generators = new ArrayList<>();
 
     ExpensiveStatements(long seed) {
         random = new Random(seed);
         addLongValues();
         addLongStatements();
         addLargeStates();
+        addExpandingValues();
+        addWideRows();
     }
 
     GeneratedStatement generateStatement() {
-        return generators.get(random.nextInt(generators.size())).get();
+        return generators.get(random.nextInt(generators.size())).apply(maxSize -> chooseSize(random, maxSize));
+    }
+
+    /** Returns the largest statement of each kind. */
+    Stream<GeneratedStatement> generateLargestStatements() {
+        return generators.stream().map(generator -> generator.apply(maxSize -> maxSize));
     }
 
     /** Returns a size from a thousandth of {@code maxSize} up to it, with each order of magnitude equally likely. */
@@ -57,6 +66,40 @@ final class ExpensiveStatements {
                 300_000,
                 _ -> 0);
         addQuery("SELECT repeat('a', #)", 20_000_000, "a"::repeat);
+    }
+
+    /** Results that are hundreds of times longer than their inputs. */
+    private void addExpandingValues() {
+        String nestedArray = "(repeat('[', 300) || repeat('1,', #) || '1' || repeat(']', 300))::jsonb";
+        addExpression("left(jsonb_pretty(" + nestedArray + "), 1)", 200_000, _ -> "[");
+        addExpression("left(jsonb_path_query_array(" + nestedArray + ", '$.**.**')::text, 1)", 20_000, _ -> "[");
+        addExpression("cardinality(('{' || repeat('1e100000,', #) || '1}')::numeric[])", 10_000, size -> size + 1);
+        addExpression("length(to_json(repeat(chr(1), #))::text)", 15_000_000, size -> 6L * size + 2);
+        addExpression("length(to_char(date '2000-01-01', repeat('Month', #)))", 2_000_000, size -> 9L * size);
+        addExpression(
+                "cardinality(regexp_match(repeat('a', #), repeat('(', 90) || '.*' || repeat(')', 90)))",
+                5_000_000,
+                _ -> 90);
+    }
+
+    private void addWideRows() {
+        addStatement(
+                "argument list",
+                30_000,
+                size -> "SELECT min(greatest(" + joinItems(size, "id + #", ",") + ")) FROM wide",
+                size -> size - 1);
+        addStatement(
+                "distinct aggregate list",
+                1500,
+                size -> "SELECT least(" + joinItems(size, "count(DISTINCT id + #)", ",") + ") FROM wide",
+                _ -> ROW_COUNT);
+        addStatement(
+                "percentile list",
+                1500,
+                size -> "SELECT count(p) FROM (SELECT least("
+                        + joinItems(size, "percentile_disc(# / 1500.0) WITHIN GROUP (ORDER BY text_1)", ",")
+                        + ") p FROM wide GROUP BY number_2) g",
+                _ -> ROW_COUNT);
     }
 
     private void addLongStatements() {
@@ -169,8 +212,8 @@ final class ExpensiveStatements {
     }
 
     private void addStatement(String kind, int maxSize, IntFunction<String> sql, IntFunction<Object> expectedValue) {
-        generators.add(() -> {
-            int size = chooseSize(random, maxSize);
+        generators.add(sizeChooser -> {
+            int size = sizeChooser.applyAsInt(maxSize);
             return new GeneratedStatement(
                     "%.120s with size=%d".formatted(kind, size),
                     sql.apply(size),

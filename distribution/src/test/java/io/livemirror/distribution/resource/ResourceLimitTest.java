@@ -46,6 +46,7 @@ class ResourceLimitTest {
     private static final long SEED = Long.getLong("livemirror.seed", 1);
     private static final int NODE_COUNT = 3;
     private static final int STATEMENT_SESSION_COUNT = 9;
+    private static final int HEAVY_QUERY_COUNT = 600;
 
     /** Insufficient resources, a program limit, and the statement timeout. */
     private static final String REFUSAL_STATES = "53...|54...|57014";
@@ -119,6 +120,55 @@ class ResourceLimitTest {
     }
 
     @Test
+    void storesValuesOfMillionsOfElements() throws Exception {
+        try (ExpensiveChanges changes = new ExpensiveChanges(cluster, "documents");
+                Connection connection = cluster.connect(1)) {
+            changes.insertCollection(5_000_000);
+            Sql.execute(connection, "SET snapshot_sources = 'documents'");
+            Waits.waitUntil(() -> assertThat(Sql.queryRows(connection, "SELECT count(*) FROM collection"))
+                    .containsExactly("1"));
+        }
+    }
+
+    @Test
+    void replaysAndAnswersLookupsWhileHeavyQueriesNeverEnd() throws Exception {
+        List<Statement> scans = new ArrayList<>();
+        List<Future<Boolean>> results = new ArrayList<>();
+        try (ExecutorService executor = Executors.newCachedThreadPool();
+                ExpensiveChanges counters = new ExpensiveChanges(cluster, "counters");
+                Connection connection = cluster.connect(1)) {
+            try {
+                while (scans.size() < HEAVY_QUERY_COUNT) {
+                    Statement scan = cluster.connect(1).createStatement();
+                    scans.add(scan);
+                    results.add(executor.submit(
+                            () -> scan.execute("SELECT sum(id % x) FROM wide, generate_series(1, 1000000000 + id) x")));
+                }
+                Waits.waitUntil(() -> assertThat(
+                                Sql.queryRows(
+                                        connection,
+                                        "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'SELECT sum%' AND state = 'active'"))
+                        .containsExactly(String.valueOf(HEAVY_QUERY_COUNT)));
+                Sql.execute(connection, "SET snapshot_sources = 'counters'");
+                for (int round = 0; round < 10; round++) {
+                    counters.setCounters(2000);
+                    Waits.waitUntil(
+                            () -> assertThat(Sql.queryRows(connection, "SELECT value FROM counter WHERE id = 1999"))
+                                    .containsExactly(String.valueOf(counters.getSequence())));
+                }
+                assertThat(results).noneMatch(Future::isDone);
+            } finally {
+                for (Statement scan : scans) {
+                    scan.getConnection().abort(Runnable::run);
+                }
+            }
+            Waits.waitUntil(() -> assertThat(Sql.queryRows(
+                            connection, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'SELECT sum%'"))
+                    .containsExactly("0"));
+        }
+    }
+
+    @Test
     void refusesAConstantThatExceedsTheMemory() {
         String sql = "SELECT cardinality(string_to_array(repeat('a,', 40000000), ','))";
         assertThatThrownBy(() -> cluster.queryRows(sql))
@@ -134,6 +184,43 @@ class ResourceLimitTest {
                                 "SELECT length(repeat('x', %d) || random()::text) > 0".formatted(5_000_000 + index)))
                         .containsExactly("t");
             }
+        }
+    }
+
+    @Test
+    void boundsTheAggregateCacheByTheSizeOfItsConstants() throws Exception {
+        try (Connection connection = cluster.connect(1)) {
+            for (int index = 0; index < 200; index++) {
+                String sql = "SELECT count(*) FROM wide WHERE id < 3 AND text_1 <> repeat('x', %d)"
+                        .formatted(2_000_000 + index);
+                assertThat(Sql.queryRows(connection, sql)).containsExactly("3");
+            }
+        }
+    }
+
+    @Test
+    void answersOrRefusesViewsThatEachReadThePreviousOneTwice() throws Exception {
+        try (Connection connection = cluster.connect(1)) {
+            Sql.execute(connection, "SET statement_timeout = '5s'");
+            Sql.execute(connection, "CREATE VIEW doubled_0 AS SELECT id FROM counter");
+            assertThatThrownBy(() -> {
+                        for (int level = 0; level < 22; level++) {
+                            Sql.execute(
+                                    connection,
+                                    "CREATE VIEW doubled_%d AS SELECT id FROM doubled_%d UNION ALL SELECT id FROM doubled_%2$d"
+                                            .formatted(level + 1, level));
+                        }
+                        Sql.queryRows(connection, "SELECT count(*) FROM doubled_22");
+                    })
+                    .isInstanceOfSatisfying(SQLException.class, error -> assertRefusal(error, "nested views"));
+        }
+    }
+
+    @Test
+    void answersOrRefusesTheLargestStatementOfEachKind() throws Exception {
+        for (ExpensiveStatements.GeneratedStatement statement :
+                new ExpensiveStatements(SEED).generateLargestStatements().toList()) {
+            runStatement(1, statement, "700ms");
         }
     }
 
@@ -188,7 +275,7 @@ class ResourceLimitTest {
             for (int index = 0; index < STATEMENT_SESSION_COUNT; index++) {
                 ExpensiveStatements statements = new ExpensiveStatements(SEED * STATEMENT_SESSION_COUNT + index);
                 int nodeId = 1 + index % NODE_COUNT;
-                steps.add(() -> runStatement(nodeId, statements.generateStatement()));
+                steps.add(() -> runStatement(nodeId, statements.generateStatement(), "5s"));
             }
             repeatConcurrently(steps);
             try (Connection connection = cluster.connect(1)) {
@@ -225,12 +312,13 @@ class ResourceLimitTest {
         }
     }
 
-    private void runStatement(int nodeId, ExpensiveStatements.GeneratedStatement statement) throws IOException {
+    private void runStatement(int nodeId, ExpensiveStatements.GeneratedStatement statement, String timeout)
+            throws IOException {
         long startNanos = System.nanoTime();
         try (Connection connection = cluster.connect(nodeId)) {
             // A statement that ignores its timeout ends as an I/O error, which is no refusal.
             connection.setNetworkTimeout(Runnable::run, (int) TimeUnit.MINUTES.toMillis(1));
-            Sql.execute(connection, "SET statement_timeout = '5s'");
+            Sql.execute(connection, "SET statement_timeout = '" + timeout + "'");
             List<String> rows = Sql.queryRows(connection, statement.sql());
             if (statement.expectedRow() != null) {
                 assertThat(rows).as(statement.kind()).containsExactly(statement.expectedRow());

@@ -64,7 +64,7 @@ final class AggregateCache {
     private final AtomicLong retainedBytes = new AtomicLong();
     private final Map<Shape, List<Query>> queriesByShape = new HashMap<>();
     private final SequencedSet<Query> queriesByLastUse = new LinkedHashSet<>();
- private long totalShapeBytes;
+    private long totalShapeBytes;
 
     AggregateCache(long totalLimitBytes, Clock clock) {
         this(totalLimitBytes, clock, MIN_INITIAL_PARTIAL_ROW_COUNT);
@@ -128,13 +128,14 @@ final class AggregateCache {
     private void evictQueries(long nowNanos) {
         for (Iterator<Query> queries = queriesByLastUse.iterator(); queries.hasNext(); ) {
             Query query = queries.next();
-            if (queriesByLastUse.size() < MAX_QUERY_COUNT && totalShapeBytes <= MAX_SHAPE_BYTES
+            if (queriesByLastUse.size() < MAX_QUERY_COUNT
+                    && totalShapeBytes <= MAX_SHAPE_BYTES
                     && retainedBytes.get() <= limitBytes - limitBytes / 4
                     && nowNanos - query.lastUseNanos < MAX_IDLE_NANOS) {
                 return;
             }
             queries.remove();
- totalShapeBytes -= query.shapeBytes;
+            totalShapeBytes -= query.shapeBytes;
             query.close();
             queriesByShape.computeIfPresent(query.shape, (_, siblings) -> {
                 siblings.remove(query);
@@ -183,7 +184,7 @@ final class AggregateCache {
     /** The partial aggregates of one query. */
     final class Query {
         private final Shape shape;
- private final long shapeBytes;
+        private final long shapeBytes;
         private final Map<Integer, SourcePartials> partialsBySource = new HashMap<>();
         private final LongAdder changedRowCount = new LongAdder();
         private volatile Run lastRun = new Run(0, 0);
@@ -199,7 +200,7 @@ final class AggregateCache {
 
         private Query(Shape shape) {
             this.shape = shape;
- shapeBytes = shape.estimateRetainedBytes();
+            shapeBytes = shape.estimateRetainedBytes();
         }
 
         Run getLastRun() {

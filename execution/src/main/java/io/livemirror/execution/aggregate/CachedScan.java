@@ -118,8 +118,8 @@ final class CachedScan implements MorselSource {
         private @Nullable BatchSink sink;
 
         private int maxGroupCount;
- /** Whether a partial lacks rows whose states have been output, so that it must not be cached. */
- private boolean hasOutputEarly;
+        /** Whether a partial lacks rows whose states have been output, so that it must not be cached. */
+        private boolean hasOutputEarly;
 
         private Aggregator checkProgress(Aggregator aggregator) {
             // The sources that a long scan has finished need the changes since its snapshot too.
@@ -230,10 +230,11 @@ final class CachedScan implements MorselSource {
         }
 
         private void storeContent(CachedPartial partial, Content content, List<Batch> states) {
-            partial.content =
-                    !hasOutputEarly && query.findSharedPartial() == null && query.resizePartial(partial, content.getRetainedBytes())
-                            ? content
-                            : null;
+            partial.content = !hasOutputEarly
+                            && query.findSharedPartial() == null
+                            && query.resizePartial(partial, content.getRetainedBytes())
+                    ? content
+                    : null;
             if (sink != null) {
                 layout.writeStates(content.aggregator(), states::add);
             }

@@ -1,14 +1,14 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.memory.HeapGuard;
 import java.util.Arrays;
 
 /** Grows the arrays that hold one or more elements per group. New elements are zero. */
 final class GroupArrays {
     private static final int MAX_LENGTH = 1 << 30;
- private static final int MAX_UNGUARDED_LENGTH = 1 << 10;
+    private static final int MAX_UNGUARDED_LENGTH = 1 << 10;
 
     private GroupArrays() {}
 

@@ -234,7 +234,7 @@ final class PartialUpdater {
         Content addNewRows() {
             for (TableHistory.Span span : history.listSpans(commonEndRowId, endRowId)) {
                 scanSpan(span, ranges, this::addBatch);
- visibleRowCount += countVisibleRows(List.of(span));
+                visibleRowCount += countVisibleRows(List.of(span));
                 aggregator = progressListener.apply(aggregator);
             }
             scanner.reportScannedRows();

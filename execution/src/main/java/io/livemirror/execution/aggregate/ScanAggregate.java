@@ -47,7 +47,8 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
             List<Expression> expressions = new ArrayList<>(filter.predicates());
             projections.forEach(expressions::addAll);
             return PlanNodes.estimateRetainedBytes(new Project(scan, expressions))
-                    + (long) BYTES_PER_CALL_OR_RANGE * (calls.size() + filter.ranges().size());
+                    + (long) BYTES_PER_CALL_OR_RANGE
+                            * (calls.size() + filter.ranges().size());
         }
     }
 
@@ -61,7 +62,10 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
             projections.addFirst(project.expressions());
             input = project.input();
         }
-        if (!(input instanceof TableScan scan) || node.step() == Aggregate.Step.FINAL || node.calls().size() > MAX_COLUMN_COUNT || projections.stream().anyMatch(expressions -> expressions.size() > MAX_COLUMN_COUNT)) {
+        if (!(input instanceof TableScan scan)
+                || node.step() == Aggregate.Step.FINAL
+                || node.calls().size() > MAX_COLUMN_COUNT
+                || projections.stream().anyMatch(expressions -> expressions.size() > MAX_COLUMN_COUNT)) {
             return null;
         }
         AggregateLayout layout = AggregateLayout.of(node, context);

@@ -32,7 +32,7 @@ import java.util.Objects;
 public final class ExpressionCompiler {
     static final int MAX_UNRESERVED_ARGUMENT_COUNT = 8;
 
-/** Each of these keeps a vector of a whole batch. */
+    /** Each of these keeps a vector of a whole batch. */
     private static final int MAX_CACHED_LITERAL_COUNT = 64;
 
     private final EvaluationContext context;

@@ -29,7 +29,8 @@ final class SlicingEvaluator implements Evaluator {
                 expression,
                 node -> node instanceof Expression.Call call
                         && (call.arguments().size() > ExpressionCompiler.MAX_UNRESERVED_ARGUMENT_COUNT
-                        || (call.type().getPhysicalType() == PhysicalType.BYTES && call.type().kind() != TypeKind.NUMERIC)));
+                                || (call.type().getPhysicalType() == PhysicalType.BYTES
+                                        && call.type().kind() != TypeKind.NUMERIC)));
         return mayNeedSlices ? new SlicingEvaluator(evaluator, expression.type()) : evaluator;
     }
 

@@ -34,8 +34,8 @@ final class DateTimeTemplate {
         List<Token> tokens = new ArrayList<>();
         Matcher matcher = TOKEN.matcher(template);
         while (matcher.find()) {
-// A token and its strings.
-ThreadBudget.reserveForObjects(2L * tokens.size());
+            // A token and its strings.
+            ThreadBudget.reserveForObjects(2L * tokens.size());
             if (matcher.group(2) != null) {
                 tokens.add(new Token(
                         matcher.group(2).toUpperCase(Locale.ROOT),

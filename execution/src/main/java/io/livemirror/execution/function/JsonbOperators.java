@@ -1,6 +1,5 @@
 package io.livemirror.execution.function;
 
-import io.livemirror.core.type.Values;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
@@ -11,6 +10,7 @@ import io.livemirror.core.type.JsonValue.JsonNumber;
 import io.livemirror.core.type.JsonValue.JsonObject;
 import io.livemirror.core.type.JsonValue.JsonString;
 import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.Values;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

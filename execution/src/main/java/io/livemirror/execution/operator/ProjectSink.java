@@ -8,12 +8,14 @@ import java.util.List;
 /** Outputs one column per expression. */
 public final class ProjectSink extends StreamingSink {
     private final Projection projection;
- private final int maxRowCount;
+    private final int maxRowCount;
 
     public ProjectSink(List<Expression> expressions, EvaluationContext context, BatchSink output) {
         super(output);
         projection = new Projection(expressions, context);
- maxRowCount = Batch.computeMaxRowCount((int) expressions.stream().filter(expression -> !(expression instanceof Expression.ColumnReference)).count());
+        maxRowCount = Batch.computeMaxRowCount((int) expressions.stream()
+                .filter(expression -> !(expression instanceof Expression.ColumnReference))
+                .count());
     }
 
     @Override

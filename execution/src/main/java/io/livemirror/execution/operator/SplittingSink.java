@@ -4,7 +4,6 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
-import io.livemirror.core.vector.Vectors;
 
 /**
  * Splits batches of wide rows. Rows may share their bytes, as when a join repeats one long value, so a batch that is

@@ -56,7 +56,9 @@ class QueryQuotaTest {
             disk.refreshFreeBytes();
             assertFails(() -> file.appendBatch(BATCH), SqlState.DISK_FULL);
             assertThat(disk.hasRoomForChanges(0)).isTrue();
- assertThat(disk.hasRoomForChanges(1L << 30)).as("with a log that storage has yet to write").isFalse();
+            assertThat(disk.hasRoomForChanges(1L << 30))
+                    .as("with a log that storage has yet to write")
+                    .isFalse();
         }
     }
 

@@ -1,9 +1,5 @@
 package io.livemirror.log.wal;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
-
-
 import io.livemirror.core.io.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +10,8 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +24,6 @@ final class SegmentWriter {
     private static final int MIN_FREE_SEGMENT_COUNT = 4;
     private static final int LOW_DISK_FREE_SEGMENT_COUNT = 1;
     private static final long SPACE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    
 
     private final Disk disk;
     private final Path directory;
@@ -38,10 +35,10 @@ final class SegmentWriter {
     private final Deque<Segment> freeSegments;
     private Segment current;
     private long releasedGeneration;
- private long checkedGeneration;
- private long spaceCheckNanos = System.nanoTime();
- 
- private volatile boolean isStopping;
+    private long checkedGeneration;
+    private long spaceCheckNanos = System.nanoTime();
+
+    private volatile boolean isStopping;
 
     SegmentWriter(Disk disk, Path directory, int segmentBytes, RandomGenerator random, WalRecovery recovery)
             throws IOException {
@@ -75,7 +72,8 @@ final class SegmentWriter {
             }
             writeFrame(frame, current);
         }
-        if (System.nanoTime() - spaceCheckNanos > SPACE_CHECK_INTERVAL_NANOS || releasedGeneration != checkedGeneration) {
+        if (System.nanoTime() - spaceCheckNanos > SPACE_CHECK_INTERVAL_NANOS
+                || releasedGeneration != checkedGeneration) {
             spaceCheckNanos = System.nanoTime();
             checkedGeneration = releasedGeneration;
             shrinkIfDiskIsLow();
@@ -135,7 +133,7 @@ final class SegmentWriter {
                 waitForSpace(e);
             }
         }
-        
+
         segment.endOffset += frame.limit();
     }
 
@@ -144,7 +142,7 @@ final class SegmentWriter {
         if (isStopping || !String.valueOf(failure.getMessage()).contains("No space left on device")) {
             throw failure;
         }
-        
+
         LockSupport.parkNanos(SPACE_CHECK_INTERVAL_NANOS);
     }
 
@@ -152,7 +150,8 @@ final class SegmentWriter {
     private void shrinkIfDiskIsLow() throws IOException {
         int releasedCount = liveSegments.headMap(releasedGeneration).size();
         if (releasedCount + freeSegments.size() <= LOW_DISK_FREE_SEGMENT_COUNT
-                || disk.measureSpace(directory).hasRoomForChanges((long) segmentBytes * (liveSegments.size() + freeSegments.size()))) {
+                || disk.measureSpace(directory)
+                        .hasRoomForChanges((long) segmentBytes * (liveSegments.size() + freeSegments.size()))) {
             return;
         }
         if (releasedCount > 0) {
@@ -179,7 +178,7 @@ final class SegmentWriter {
         released.clear();
         // One deletion per rotation shrinks the directory after a peak without stalling writes.
         if (freeSegments.size() > Math.max(MIN_FREE_SEGMENT_COUNT, 2 * liveSegments.size())) {
- deleteFreeSegment();
+            deleteFreeSegment();
         }
         return segment;
     }

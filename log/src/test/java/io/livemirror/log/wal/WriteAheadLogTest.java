@@ -34,7 +34,7 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
     private final Map<Long, Long> positions = new HashMap<>();
     private final RandomGenerator random = new SplittableRandom(1);
     private final FullDisk disk = new FullDisk();
- private WriteAheadLog wal;
+    private WriteAheadLog wal;
 
     @BeforeEach
     void openEmptyLog() throws IOException {

@@ -54,7 +54,7 @@ final class MessageHandler {
             isSkippingToSync = false;
         } catch (UncheckedIOException exception) {
             throw exception;
-        } catch (RuntimeException | StackOverflowError failure) {
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
             LivemirrorException error = toClientError(failure);
             if (error.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
                 throw error;
@@ -244,6 +244,9 @@ final class MessageHandler {
             return new LivemirrorException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }
         LOGGER.error("A statement failed with an internal error", failure);
+        if (failure instanceof OutOfMemoryError) {
+            return new LivemirrorException(SqlState.OUT_OF_MEMORY, "out of memory: " + failure.getMessage());
+        }
         return new LivemirrorException(
                 SqlState.INTERNAL_ERROR,
                 "internal error (" + failure.getClass().getSimpleName() + "); the node's log has the details");

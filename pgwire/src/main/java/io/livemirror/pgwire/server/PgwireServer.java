@@ -38,6 +38,8 @@ public final class PgwireServer implements AutoCloseable {
             .name("sql-connection-", 1)
             .daemon()
             .stackSize(STACK_BYTES)
+            // The default handler stops the node, but a session changes nothing that replay depends on.
+            .uncaughtExceptionHandler((_, error) -> LOGGER.error("A SQL connection failed", error))
             .factory();
     private final ScheduledExecutorService monitor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("sql-monitor").daemon().factory());
@@ -78,10 +80,10 @@ public final class PgwireServer implements AutoCloseable {
         while (!listener.isClosed()) {
             try {
                 startConnection(listener.accept());
-            } catch (IOException exception) {
+            } catch (IOException | OutOfMemoryError exception) {
                 if (!listener.isClosed()) {
                     LOGGER.warn("Cannot accept a SQL connection: {}", exception.toString());
-                    // The usual cause is the limit on open files, which a retry at once would hit again.
+                    // The usual cause is the limit on open files or threads, which a retry at once would hit again.
                     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
                 }
             }

@@ -17,7 +17,7 @@ final class DiskMonitor implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("disk-monitor").daemon().factory());
     private volatile long logBytes;
- private boolean acceptedChanges = true;
+    private boolean acceptedChanges = true;
 
     DiskMonitor(Path directory) {
         space = DiskSpace.measureDirectory(directory);
@@ -38,7 +38,9 @@ final class DiskMonitor implements AutoCloseable {
         if (space.hasRoomForChanges(logBytes) != acceptedChanges) {
             acceptedChanges = !acceptedChanges;
             LOGGER.warn(
-                    "The disk has {} MiB free and the log has {} MiB, so senders {}", space.getFreeBytes() >> 20, logBytes >> 20,
+                    "The disk has {} MiB free and the log has {} MiB, so senders {}",
+                    space.getFreeBytes() >> 20,
+                    logBytes >> 20,
                     acceptedChanges ? "continue" : "wait");
         }
     }

@@ -86,7 +86,7 @@ final class Node {
     private final NodeConfig config;
     private final MemoryLayout memory;
     private final DiskMonitor diskMonitor;
- private final DiskSpace diskSpace;
+    private final DiskSpace diskSpace;
     private final @Nullable SecurityDirectory security;
     private final int coreCount = Runtime.getRuntime().availableProcessors();
     private final int networkThreadCount = Math.clamp(coreCount / 4, 1, 4);
@@ -98,7 +98,7 @@ final class Node {
         this.config = config;
         memory = MemoryLayout.divide(config.memoryBytes());
         diskMonitor = addService(new DiskMonitor(config.dataDirectory()));
- diskSpace = diskMonitor.getSpace();
+        diskSpace = diskMonitor.getSpace();
         security = config.securityDirectory() == null ? null : new SecurityDirectory(config.securityDirectory());
     }
 

@@ -44,11 +44,14 @@ public final class NodeMain {
 
     /** A failed thread could leave a transaction partly applied, so the node stops and later recovers from its log. */
     private static void haltAfter(Throwable error) {
-        LOGGER.error(
-                "Stopping the node, because thread {} failed",
-                Thread.currentThread().getName(),
-                error);
-        Runtime.getRuntime().halt(1);
+        try {
+            LOGGER.error(
+                    "Stopping the node, because thread {} failed",
+                    Thread.currentThread().getName(),
+                    error);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
     }
 
     private static void stopWithOwner() {

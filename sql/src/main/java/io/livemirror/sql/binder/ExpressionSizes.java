@@ -1,9 +1,9 @@
 package io.livemirror.sql.binder;
 
-import io.livemirror.core.type.TypeKind;
-import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
@@ -17,7 +17,7 @@ final class ExpressionSizes {
     private final IdentityHashMap<Expression, Long> nodeCounts = new IdentityHashMap<>();
 
     void checkSize(Expression expression) {
-ThreadBudget.checkCancellation();
+        ThreadBudget.checkCancellation();
         if (expression instanceof Literal literal && literal.type().kind() == TypeKind.NUMERIC) {
             // An exponent makes the value far longer than the text that was reserved.
             ThreadBudget.holdBytes(literal.bytesValue().length);

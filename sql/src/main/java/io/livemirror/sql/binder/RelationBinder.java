@@ -1,9 +1,9 @@
 package io.livemirror.sql.binder;
 
-import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
@@ -39,7 +39,7 @@ final class RelationBinder {
 
     BoundFrom bindTable(FromItem.Table table, Scope scope) {
         context.allocator.reserveColumnSets();
- QualifiedName name = table.name();
+        QualifiedName name = table.name();
         Scope.CommonTable commonTable = name.schemaName() == null ? scope.findCommonTable(name.name()) : null;
         if (commonTable != null) {
             List<NamedColumn> columns = commonTable.columns().stream()
@@ -114,8 +114,9 @@ final class RelationBinder {
             throw new LivemirrorException(
                     SqlState.INVALID_RECURSION, "infinite recursion detected in view \"" + view.name() + "\"");
         }
-        ThreadBudget.holdBytes((long) BYTES_PER_VIEW_CHARACTER * view.queryText().length());
- context.openViews.addLast(view);
+        ThreadBudget.holdBytes(
+                (long) BYTES_PER_VIEW_CHARACTER * view.queryText().length());
+        context.openViews.addLast(view);
         try {
             BoundQuery query = new QueryBinder(context)
                     .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY);

@@ -1,8 +1,8 @@
 package io.livemirror.sql.logical;
 
-import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
@@ -14,7 +14,7 @@ public final class ColumnAllocator {
 
     private static final int COLUMN_SETS_PER_RELATION = 4;
 
- private int nextId;
+    private int nextId;
 
     public int allocateId() {
         if (nextId == MAX_COLUMN_COUNT) {

@@ -74,7 +74,7 @@ public final class LogicalNode {
     }
 
     public LogicalNode mapInputs(UnaryOperator<LogicalNode> mapper) {
-ThreadBudget.checkCancellation();
+        ThreadBudget.checkCancellation();
         List<LogicalNode> newInputs = new ArrayList<>();
         for (LogicalNode input : inputs) {
             newInputs.add(mapper.apply(input));

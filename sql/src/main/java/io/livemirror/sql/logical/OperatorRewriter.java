@@ -59,7 +59,7 @@ public record OperatorRewriter(
     }
 
     public LogicalOperator rewriteOperator(LogicalOperator operator) {
-ThreadBudget.checkCancellation();
+        ThreadBudget.checkCancellation();
         return switch (operator) {
             case Scan scan -> new Scan(scan.table(), scan.statistics(), mapColumns(scan.columns()));
             case VirtualScan scan -> new VirtualScan(scan.qualifiedName(), mapColumns(scan.columns()));

@@ -117,13 +117,18 @@ public final class SourceTables {
 
     private boolean applyStep(Queue<ChangeReplayer.Progress> pending, long[] timestamps) {
         ChangeReplayer replayer = REPLAYERS.get();
-        for (long freeBytes = STEP_BYTES; freeBytes > 0 && !pending.isEmpty(); ) {
+        long freeBytes = STEP_BYTES;
+        while (freeBytes > 0 && !pending.isEmpty()) {
             ChangeReplayer.Progress progress = pending.element();
             markChanged(progress.table);
             freeBytes -= replayer.applyChanges(context, progress, timestamps, freeBytes, anomalyCount);
             if (progress.isComplete()) {
                 pending.remove();
             }
+        }
+        if (freeBytes <= 0) {
+            // Its scratch space refers to the long values of this step.
+            REPLAYERS.remove();
         }
         return !pending.isEmpty();
     }

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.entry;
 
+import io.livemirror.core.memory.HeapRetry;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.BatchPart;
 import java.nio.ByteBuffer;
@@ -80,7 +81,7 @@ public final class BatchAssembler {
     private void addPart(byte[] encodedPart) {
         BatchPart part = Objects.requireNonNull(BatchPart.findPart(encodedPart));
         if (part.offset() == 0) {
-            batch = ByteBuffer.allocate(part.batchBytes());
+            batch = HeapRetry.retryAllocation(() -> ByteBuffer.allocate(part.batchBytes()));
         }
         if (batch != null && batch.position() == part.offset() && batch.capacity() == part.batchBytes()) {
             batch.put(BatchPart.getData(encodedPart));

@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.host;
 
-import java.util.function.LongPredicate;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.IngestListener;
@@ -41,9 +40,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -158,7 +157,8 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     /** Makes senders wait while {@code check}, which must not block, finds no room on the disk for the live log's bytes. */
     public void setDiskSpaceCheck(LongPredicate check) {
-        loop.execute(() -> node.getLog().setDiskSpaceCheck(() -> check.test(node.getLog().getWal().getLiveBytes())));
+        loop.execute(() -> node.getLog()
+                .setDiskSpaceCheck(() -> check.test(node.getLog().getWal().getLiveBytes())));
     }
 
     public ClusterWatermarks getWatermarks() {
@@ -248,7 +248,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
             LOGGER.warn("Stopping before all stores have closed: {}", e.getMessage());
         }
         node.getLog().getWal().stopWaitingForSpace();
- List.of(restoreExecutor, readExecutor, writeExecutor).forEach(ExecutorService::close);
+        List.of(restoreExecutor, readExecutor, writeExecutor).forEach(ExecutorService::close);
         replayPool.close();
         catchUpExecutor.close();
         try {

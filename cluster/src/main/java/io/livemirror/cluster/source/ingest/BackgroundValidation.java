@@ -55,6 +55,7 @@ final class BackgroundValidation {
         environment.validationExecutor().execute(() -> {
             if (wholeBatch.length > 0) {
                 validateBytes(wholeBatch);
+                BatchValidator.releaseArrays();
             }
             environment.logExecutor().execute(() -> {
                 finished = true;

@@ -27,6 +27,11 @@ final class BatchValidator implements SchemaResolver {
         this.catalog = catalog;
     }
 
+    /** Drops the calling thread's reused arrays, which a large pool of threads would otherwise each retain. */
+    static void releaseArrays() {
+        DECODE_ARRAYS.remove();
+    }
+
     ValidBatch validateBatch(byte[] encoded, boolean keepsDecoded) {
         ChangeBatch batch = ChangeBatchCodec.decodeAndValidate(
                 ByteBuffer.wrap(encoded), this, keepsDecoded ? null : DECODE_ARRAYS.get());

@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.HeapRetry;
 import io.livemirror.protocol.change.BatchPart;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import java.nio.ByteBuffer;
@@ -60,9 +61,16 @@ final class IncomingBatch {
                         SqlState.PROTOCOL_VIOLATION,
                         "a batch in parts must have one transaction and its declared size");
             }
-            valid = new BatchValidator(catalog).validateBatch(wholeBatch, keepsDecoded);
+            valid = HeapRetry.retryAllocation(
+                    () -> new BatchValidator(catalog).validateBatch(wholeBatch, keepsDecoded));
         } catch (LivemirrorException e) {
             error = e;
+        } catch (OutOfMemoryError e) {
+            error = new LivemirrorException(
+                    SqlState.OUT_OF_MEMORY,
+                    "out of memory: the node's heap is too small to validate a batch of %d bytes"
+                            .formatted(wholeBatch.length),
+                    e);
         } catch (RuntimeException e) {
             // No batch may stop the thread that validates it, and with it the node.
             error = new LivemirrorException(SqlState.PROTOCOL_VIOLATION, "malformed change batch: " + e, e);

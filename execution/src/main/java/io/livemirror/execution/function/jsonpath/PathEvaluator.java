@@ -1,8 +1,8 @@
 package io.livemirror.execution.function.jsonpath;
 
-import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.JsonValue.JsonArray;
@@ -103,7 +103,7 @@ record PathEvaluator(
 
     private boolean applyAccessor(PathNode.Accessor accessor, JsonValue input, Predicate<JsonValue> visitor) {
         ThreadBudget.checkCancellation();
- return switch (accessor) {
+        return switch (accessor) {
             case PathNode.Member member ->
                 visitUnwrapped(input, item -> {
                     JsonValue value =
