@@ -2,9 +2,11 @@ package io.livemirror.objectstore;
 
 import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.LocalFile;
+import io.livemirror.core.io.LocalRange;
 import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** An open S3 object, which is read from its copy in the cache. A copy that is lost is fetched again. */
 final class CachedFile implements ReadableFile {
@@ -63,6 +65,13 @@ final class CachedFile implements ReadableFile {
     }
 
     @Override
+    public @Nullable LocalRange findUncachedRange(long start, long end) {
+        CachedObject copy = object;
+        cache.recordUse(copy);
+        return copy.requestChunks(start, end) ? copy.reader.findUncachedRange(start, end) : null;
+    }
+
+    @Override
     public void requestRange(long start, long end) {
         CachedObject copy = object;
         if (copy.requestChunks(start, end)) {
@@ -76,7 +85,7 @@ final class CachedFile implements ReadableFile {
     public double startReadAhead(long start, long end) {
         CachedObject copy = object;
         if (copy.requestChunks(start, end)) {
-            return copy.reader.startReadAhead(start, end);
+            return 0;
         }
         IoScheduler.startReadAhead(this, start & -CachedObject.CHUNK_BYTES, end, ObjectFetcher.RANGE_BYTES);
         return (end - start) / READ_AHEAD_WINDOW_BYTES;

@@ -49,7 +49,7 @@ final class ObjectFetcher implements AutoCloseable {
         if (object.requestChunks(start, end)) {
             return false;
         }
-        IoClass.runBlocking(() -> {
+        IoClass.runBlockingTransfer(() -> {
             List<Range> ranges;
             do {
                 ranges = object.beginRead(start, end, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT);

@@ -60,4 +60,15 @@ public interface TableHistory {
      * replaces the previous request of {@code owner}.
      */
     void requestRetention(Object owner, long timestamp);
+
+    /** States that a cached aggregate reads {@code columnIds} of the deleted rows. If memory cannot keep them, files get row copies. */
+    default void requestRowCopies(List<Integer> columnIds) {}
+
+    /** Returns whether {@link #tryVisitRows} needs fewer disk reads than the readers of row groups do. */
+    default boolean hasRowCopies() {
+        return false;
+    }
+
+    /** Reads {@code ascendingRowIds} from row copies in parallel, so that {@link #tryVisitRows} need not wait for each. */
+    default void prefetchRows(long[] ascendingRowIds) {}
 }

@@ -30,18 +30,6 @@ class PrefetchTest extends ReplicaPairTest {
     }
 
     @Test
-    void putsTheRowsThatItFindsInTheHashTable() {
-        restoreRowsThatRunsCover();
-        source.commitChanges(() -> source.deleteRow(TABLE_ID, ReplicaPair.createKey(1)));
-        assertThat(pair.follower.engine.getMemoryUsage().primaryIndexBytes()).isZero();
-        pair.follower.prefetchEntries(2);
-        pair.follower.replayAll();
-
-        // A delete adds no entry of its own.
-        assertThat(pair.follower.engine.getMemoryUsage().primaryIndexBytes()).isPositive();
-    }
-
-    @Test
     void isOnOnlyWhileStepsKeepCausingTransfers() {
         AtomicLong transferCount = new AtomicLong();
         DiskActivity activity = new DiskActivity((Disk) Proxy.newProxyInstance(

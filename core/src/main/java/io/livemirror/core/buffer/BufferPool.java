@@ -28,7 +28,7 @@ public final class BufferPool {
     /** Beyond this share, the index takes only the pages that lookups need. */
     private static final double PRELOAD_SHARE = 0.5;
 
-    private static final double TRANSIENT_SHARE = 0.2;
+    private static final double TRANSIENT_SHARE = 0.125;
     private static final long MAX_TRANSIENT_BYTES = 64 << 20;
     private static final int MIN_SEGMENT_BYTES = 16 << 10;
     /** Enough for every appender, and for the reads in progress. */
@@ -37,6 +37,7 @@ public final class BufferPool {
     /** The threads of a parallel scan would otherwise all wait for the one that compacts a large segment. */
     private static final int COLUMN_APPENDER_COUNT = 4;
 
+    private static final int MIN_STRIPED_SEGMENT_BYTES = 512 << 10;
     private static final int TARGET_SEGMENT_COUNT = 256;
     private static final int SAMPLE_COUNT = 8;
     /** After this many sweeps that free too little, a sweep also evicts referenced buffers. */
@@ -98,7 +99,7 @@ public final class BufferPool {
                 Long.highestOneBit(maxBytes / TARGET_SEGMENT_COUNT), MIN_SEGMENT_BYTES, NativeMemory.HUGE_PAGE_BYTES);
         queues = new SegmentQueues(segmentBytes, Math.max(maxBytes, MIN_SEGMENT_COUNT * segmentBytes));
         for (Region region : Region.values()) {
-            boolean isStriped = region == Region.COLUMNS && segmentBytes == NativeMemory.HUGE_PAGE_BYTES;
+            boolean isStriped = region != Region.INDEX && segmentBytes >= MIN_STRIPED_SEGMENT_BYTES;
             states.put(region, new RegionState(isStriped ? COLUMN_APPENDER_COUNT : 1));
         }
     }
@@ -207,7 +208,7 @@ public final class BufferPool {
 
     /** Looks for a segment in which the buffers of closed files have left {@code minFreeBytes}, and compacts it. */
     private @Nullable PoolSegment claimSparseSegment(Region region, long minFreeBytes) {
-        int maxSampleCount = region == Region.INDEX && isEvicting(region) ? 1 : SAMPLE_COUNT;
+        int maxSampleCount = region != Region.COLUMNS && isEvicting(region) ? 1 : SAMPLE_COUNT;
         for (int sampleCount = 0; sampleCount < maxSampleCount; sampleCount++) {
             PoolSegment segment = queues.claimNextSample();
             if (segment != null) {

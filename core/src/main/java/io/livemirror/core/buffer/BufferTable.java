@@ -49,6 +49,10 @@ public class BufferTable {
         return (slot >>> ADDRESS_SHIFT) * ALIGNMENT;
     }
 
+    protected static long createSlot(long address) {
+        return (address / ALIGNMENT) << ADDRESS_SHIFT;
+    }
+
     /** Returns whether what has been read from the address in {@code slot} is valid. */
     public boolean isUnchanged(int index, long slot) {
         VarHandle.acquireFence();
@@ -103,8 +107,7 @@ public class BufferTable {
     /** Returns false if another thread has loaded the buffer. */
     boolean tryPublish(int index, long address, int pinCount) {
         long slot = readSlot(index);
-        return getAddress(slot) == 0
-                && SLOTS.compareAndSet(slots, index, slot, (address / ALIGNMENT) << ADDRESS_SHIFT | slot | pinCount);
+        return getAddress(slot) == 0 && SLOTS.compareAndSet(slots, index, slot, createSlot(address) | slot | pinCount);
     }
 
     /** Makes a present buffer absent, unless it is pinned. */

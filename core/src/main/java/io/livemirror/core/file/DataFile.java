@@ -133,6 +133,16 @@ public final class DataFile {
         return index == columnIds.length ? -1 : index;
     }
 
+    /** Returns the bytes of a column that have been read from the disk, divided by its size. */
+    public double computeDiskReadFactor(int columnId) {
+        int index = findColumnIndex(columnId);
+        FileColumn column = index < 0 ? null : columns.get(index);
+        return column == null
+                ? 0
+                : (double) column.diskReadBytes.get()
+                        / Math.max(1, column.directoryExtent.getEndOffset() - column.startOffset);
+    }
+
     /** Verifies every column and section, which reads otherwise do block by block. */
     public void verifyChecksums() {
         for (int index = 0; index < columnIds.length; index++) {

@@ -13,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ final class FileColumn {
     final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
     final Supplier<SymbolTable> symbolSupplier = this::getSymbols;
     private final BlockRemovalListener removalListener;
+
+    final AtomicLong diskReadBytes = new AtomicLong();
 
     /** Negative until a reader has computed it. */
     volatile int maxByteLength = -1;

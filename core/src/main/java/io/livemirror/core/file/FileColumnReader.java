@@ -15,6 +15,8 @@ import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.io.IoClass;
+import io.livemirror.core.io.LocalRange;
+import io.livemirror.core.io.ReadBatch;
 import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
@@ -59,6 +61,7 @@ public final class FileColumnReader implements EncodedColumn {
     private int sequentialBlockCount;
     private boolean keepsBlocks;
     private boolean hasWaited;
+    private boolean hasReadDisk;
     private boolean isReadingAhead;
 
     FileColumnReader(FileColumn column, BufferPool pool) {
@@ -278,7 +281,7 @@ public final class FileColumnReader implements EncodedColumn {
         releaseBlocks();
     }
 
-    private BlockHeader readHeader(int blockIndex) {
+    BlockHeader readHeader(int blockIndex) {
         return FileFormat.readBlockHeader(
                 getDirectory(), blockIndex, Math.min(BLOCK_ROW_COUNT, column.rowCount - (blockIndex << BLOCK_SHIFT)));
     }
@@ -357,7 +360,9 @@ public final class FileColumnReader implements EncodedColumn {
             isReadingAhead = true;
             column.file.file().startReadAhead(extent.offset(), column.dictionaryExtent.offset());
         }
-        long maxEndOffset = extent.offset() + (isSequential ? Math.min(readBytes, pool.getMaxPooledBytes()) : 0);
+        // A disk is faster with larger requests.
+        long maxBytes = Math.min(hasReadDisk ? 2 * readBytes : readBytes, pool.getMaxPooledBytes());
+        long maxEndOffset = extent.offset() + (isSequential ? maxBytes : 0);
         int endIndex = blockIndex + 1;
         while (endIndex < column.getBlockCount()
                 && isAbsent(endIndex)
@@ -380,25 +385,61 @@ public final class FileColumnReader implements EncodedColumn {
     /** Reads consecutive slots, of which the first has {@code extent}. Pins that one, and returns its address. */
     private long loadSlots(int index, int endIndex, Extent extent, BufferPool.Region region) {
         long endOffset = getExtent(endIndex - 1).getEndOffset();
-        // A thread that waits for the disk holds no memory of the pool.
+        LocalRange uncached = column.file.file().findUncachedRange(extent.offset(), endOffset);
+        if (uncached != null) {
+            hasReadDisk = true;
+            column.diskReadBytes.addAndGet(endOffset - extent.offset());
+            long address = endOffset - extent.offset() > ReadBatch.MAX_READ_BYTES
+                    ? 0
+                    : tryLoadFromDisk(uncached, index, endIndex, extent, region);
+            if (address != 0) {
+                return address;
+            }
+        }
+        // A thread that waits for I/O holds no memory of the pool.
         hasWaited |= column.file.loadRange(extent.offset(), endOffset);
         try (BufferAllocation allocation = pool.allocateBytes(region, endOffset - extent.offset())) {
             MemorySegment memory = allocation.getMemory();
-            MemorySegment first = memory.asSlice(0, extent.size());
-            if (!column.file.tryRead(
-                    extent.offset(), memory, () -> Checksums.computeChecksum(first) == extent.checksum())) {
+            if (!column.file.tryRead(extent.offset(), memory, () -> startsWithExtent(memory, extent))) {
                 throw column.file.createChecksumError(
                         extent.offset(), extent.size(), extent.checksum(), column.describeSlot(index));
             }
-            for (int nextIndex = index + 1; nextIndex < endIndex; nextIndex++) {
-                Extent next = getExtent(nextIndex);
-                MemorySegment buffer = memory.asSlice(next.offset() - extent.offset(), next.size());
-                if (Checksums.computeChecksum(buffer) == next.checksum()) {
-                    allocation.publishBuffer(getBuffers(), nextIndex, buffer);
+            return publishSlots(allocation, index, endIndex, extent);
+        }
+    }
+
+    /** Like {@link #loadSlots}, but returns 0 if the read or its checksum has failed. */
+    private long tryLoadFromDisk(LocalRange range, int index, int endIndex, Extent extent, BufferPool.Region region) {
+        long[] address = {0};
+        ReadBatch batch = new ReadBatch();
+        batch.addRead(range, content -> {
+            if (startsWithExtent(content, extent)) {
+                try (BufferAllocation allocation = pool.allocateBytes(region, content.byteSize())) {
+                    allocation.getMemory().copyFrom(content);
+                    address[0] = publishSlots(allocation, index, endIndex, extent);
                 }
             }
-            return allocation.publishAndPin(getBuffers(), index, first);
+        });
+        // A query keeps its slot. Otherwise each wait would start another thread, until their pins filled the pool.
+        batch.runReads();
+        return address[0];
+    }
+
+    private static boolean startsWithExtent(MemorySegment content, Extent extent) {
+        return Checksums.computeChecksum(content.asSlice(0, extent.size())) == extent.checksum();
+    }
+
+    /** Publishes the first slot, which has been verified, and those of the others that have their checksums. */
+    private long publishSlots(BufferAllocation allocation, int index, int endIndex, Extent extent) {
+        MemorySegment memory = allocation.getMemory();
+        for (int nextIndex = index + 1; nextIndex < endIndex; nextIndex++) {
+            Extent next = getExtent(nextIndex);
+            MemorySegment buffer = memory.asSlice(next.offset() - extent.offset(), next.size());
+            if (startsWithExtent(buffer, next)) {
+                allocation.publishBuffer(getBuffers(), nextIndex, buffer);
+            }
         }
+        return allocation.publishAndPin(getBuffers(), index, memory.asSlice(0, extent.size()));
     }
 
     private Extent getExtent(int index) {

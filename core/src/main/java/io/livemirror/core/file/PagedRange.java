@@ -4,9 +4,12 @@ import io.livemirror.core.Checksums;
 import io.livemirror.core.buffer.BufferAllocation;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
+import io.livemirror.core.io.LocalRange;
+import io.livemirror.core.io.ReadBatch;
 import io.livemirror.core.memory.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.LongPredicate;
 
 /**
  * A range of a file that has one checksum, and is read a few bytes at a time through pages in the pool. Opening it
@@ -144,13 +147,31 @@ public final class PagedRange extends BufferTable {
         return containsRange(slot, offset, Long.BYTES) && isUnchanged(getPageIndex(offset), slot);
     }
 
-    /** Starts reading the page at {@code offset}, unless it is in the pool. Returns whether it is not. */
-    public boolean requestPage(long offset) {
+    /**
+     * Loads the page at {@code offset}, unless it is in the pool, and returns whether that waits for {@code batch}. If so,
+     * {@code reader} first receives a slot for {@link #readLong(long, long)}, and returns whether the pool can omit the page.
+     */
+    public boolean requestPage(long offset, ReadBatch batch, LongPredicate reader) {
         if (BufferTable.getAddress(referencePage(offset)) != 0) {
             return false;
         }
         long start = offset & -PAGE_BYTES;
-        file.file().requestRange(position + start, position + Math.min(byteSize, start + PAGE_BYTES));
+        LocalRange range =
+                file.file().findUncachedRange(position + start, position + Math.min(byteSize, start + PAGE_BYTES));
+        if (range == null) {
+            readPinnedLong(start);
+            return false;
+        }
+        batch.addRead(range, page -> {
+            if (hasValidPages(start, page)
+                    && !reader.test(createSlot(page.address()))
+                    && BufferTable.getAddress(readSlot(getPageIndex(start))) == 0) {
+                try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.INDEX, page.byteSize())) {
+                    allocation.publishBuffer(
+                            this, getPageIndex(start), allocation.getMemory().copyFrom(page));
+                }
+            }
+        });
         return true;
     }
 

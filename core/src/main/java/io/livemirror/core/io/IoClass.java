@@ -1,6 +1,8 @@
 package io.livemirror.core.io;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
 
 /** On whose behalf a thread reads, from the most urgent on. */
 public enum IoClass {
@@ -16,11 +18,11 @@ public enum IoClass {
         IoClass getIoClass();
 
         /** Runs {@code action} without occupying a slot of its scheduler. */
-        void runBlocking(Action action) throws IOException;
+        void runBlocking(Runnable action);
     }
 
-    public interface Action {
-        void run() throws IOException;
+    public interface Action<E extends Exception> {
+        void run() throws E;
     }
 
     /** Returns the class of the calling thread, which is {@link #REPLAY} unless it has stated another. */
@@ -31,7 +33,7 @@ public enum IoClass {
     }
 
     /** Runs an action that waits for a device. The calling thread must hold no lock. */
-    public static void runBlocking(Action action) throws IOException {
+    public static void runBlocking(Runnable action) {
         if (Thread.currentThread() instanceof Provider provider) {
             provider.runBlocking(action);
         } else {
@@ -39,7 +41,22 @@ public enum IoClass {
         }
     }
 
-    public void runAction(Action action) throws IOException {
+    /** Like {@link #runBlocking}, for a transfer that can fail. */
+    public static void runBlockingTransfer(Action<IOException> transfer) throws IOException {
+        try {
+            runBlocking(() -> {
+                try {
+                    transfer.run();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw Objects.requireNonNull(e.getCause());
+        }
+    }
+
+    public void runAction(Action<IOException> action) throws IOException {
         callAction(() -> {
             action.run();
             return true;

@@ -1,6 +1,5 @@
 package io.livemirror.core.io;
 
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -41,7 +40,7 @@ public final class IoQueue {
     }
 
     /** Runs {@code transfer}, which moves {@code byteCount} bytes, when it is the turn of the calling thread's class. */
-    public void runRequest(long byteCount, IoClass.Action transfer) throws IOException {
+    public <E extends Exception> void runRequest(long byteCount, IoClass.Action<E> transfer) throws E {
         ClassQueue queue = queues.get(IoClass.getCurrent());
         if (queue == null) {
             transfer.run();

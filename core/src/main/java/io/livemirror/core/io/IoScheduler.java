@@ -14,7 +14,12 @@ import java.util.concurrent.TimeUnit;
  */
 public final class IoScheduler {
     public static final int DISK_REQUEST_BYTES = 256 << 10;
-    public static final IoQueue DISK_READS = new IoQueue(6 * DISK_REQUEST_BYTES, 32);
+    public static final IoQueue DISK_READS = new IoQueue(4 * DISK_REQUEST_BYTES, 32);
+
+    /** Reads of up to this size have a queue of their own, so that they never wait for a scan's thread to get a core. */
+    static final int MAX_LOOKUP_BYTES = 20 << 10;
+
+    static final IoQueue DISK_LOOKUPS = new IoQueue(2 * DISK_REQUEST_BYTES, 16);
     public static final IoQueue DISK_WRITES = new IoQueue(8 << 20, 32);
     /** Together, these leave some of the object store's 64 connections to replay and the catalog. */
     public static final IoQueue DOWNLOADS = new IoQueue(64 << 20, 40);

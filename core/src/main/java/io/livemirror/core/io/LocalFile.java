@@ -12,25 +12,27 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file on a local or a network file system. A node reads more files than it may have descriptors, so a descriptor is
  * opened on demand, and the oldest idle ones are closed.
  */
 public final class LocalFile implements ReadableFile {
-    private static final int MAX_DESCRIPTOR_COUNT =
+    /** Each has up to two descriptors. */
+    private static final int MAX_OPEN_FILE_COUNT =
             ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                     ? Math.clamp(unix.getMaxFileDescriptorCount() / 4, 64, 65_536)
                     : 64;
-    private static final SequencedSet<LocalFile> OPEN_FILES = new LinkedHashSet<>();
 
-    private static final double READ_AHEAD_WINDOW_BYTES = 8 << 20;
-    private static final int READ_AHEAD_TASK_BYTES = 1 << 20;
+    private static final SequencedSet<LocalFile> OPEN_FILES = new LinkedHashSet<>();
 
     private final PathResolver resolver;
     private final long byteSize;
     private final Runnable closeAction;
     private int descriptor = -1;
+    private int directDescriptor = -1;
+    private boolean supportsDirectReads = true;
     private int userCount;
     private boolean closesWhenIdle;
     private boolean isClosed;
@@ -80,7 +82,7 @@ public final class LocalFile implements ReadableFile {
                 || isRangeCached(start, end)) {
             return false;
         }
-        IoClass.runBlocking(() -> {
+        IoClass.runBlockingTransfer(() -> {
             for (long position = start & -NativeMemory.OS_PAGE_BYTES;
                     position < end;
                     position += IoScheduler.DISK_REQUEST_BYTES) {
@@ -93,6 +95,16 @@ public final class LocalFile implements ReadableFile {
             }
         });
         return true;
+    }
+
+    @Override
+    public @Nullable LocalRange findUncachedRange(long start, long end) {
+        try {
+            return isRangeCached(start, end) ? null : new LocalRange(this, start, end);
+        } catch (IOException _) {
+            // The read of the range reports it.
+            return null;
+        }
     }
 
     private boolean isRangeCached(long start, long end) throws IOException {
@@ -109,12 +121,6 @@ public final class LocalFile implements ReadableFile {
         try (Arena arena = Arena.ofConfined()) {
             readBytes(end - 1, arena.allocate(1));
         }
-    }
-
-    @Override
-    public double startReadAhead(long start, long end) {
-        IoScheduler.startReadAhead(this, start, end, READ_AHEAD_TASK_BYTES);
-        return (end - start) / READ_AHEAD_WINDOW_BYTES;
     }
 
     @Override
@@ -159,7 +165,7 @@ public final class LocalFile implements ReadableFile {
         LocalFile oldest;
         synchronized (OPEN_FILES) {
             OPEN_FILES.addLast(this);
-            oldest = OPEN_FILES.size() > MAX_DESCRIPTOR_COUNT ? OPEN_FILES.removeFirst() : null;
+            oldest = OPEN_FILES.size() > MAX_OPEN_FILE_COUNT ? OPEN_FILES.removeFirst() : null;
         }
         if (oldest != null) {
             oldest.closeDescriptor();
@@ -180,7 +186,27 @@ public final class LocalFile implements ReadableFile {
         }
     }
 
-    private synchronized void releaseDescriptor() {
+    /** Returns -1 if the file cannot be read directly. Otherwise the caller calls {@link #releaseDescriptor} later. */
+    int tryAcquireDirectDescriptor() {
+        try {
+            Path path = resolver.getPath();
+            acquireDescriptor();
+            synchronized (this) {
+                if (directDescriptor < 0 && supportsDirectReads) {
+                    directDescriptor = FileCalls.openForDirectReading(path);
+                    supportsDirectReads = directDescriptor >= 0;
+                }
+                if (directDescriptor < 0) {
+                    releaseDescriptor();
+                }
+                return directDescriptor;
+            }
+        } catch (IOException _) {
+            return -1;
+        }
+    }
+
+    synchronized void releaseDescriptor() {
         userCount--;
         if (closesWhenIdle || isClosed) {
             closeDescriptor();
@@ -193,6 +219,11 @@ public final class LocalFile implements ReadableFile {
         if (userCount == 0 && descriptor >= 0) {
             FileCalls.closeFile(descriptor);
             descriptor = -1;
+            if (directDescriptor >= 0) {
+                FileCalls.closeFile(directDescriptor);
+            }
+            directDescriptor = -1;
+            supportsDirectReads = true;
         }
     }
 

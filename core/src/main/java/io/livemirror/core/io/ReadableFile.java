@@ -2,6 +2,7 @@ package io.livemirror.core.io;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable local file or object that is read in ranges. Nothing is verified here. Thread-safe. */
 public interface ReadableFile extends AutoCloseable {
@@ -32,13 +33,15 @@ public interface ReadableFile extends AutoCloseable {
         return false;
     }
 
+    /** Returns the argument of a {@link ReadBatch}, or null unless the range is on the local disk but not in the page cache. */
+    default @Nullable LocalRange findUncachedRange(long start, long end) {
+        return null;
+    }
+
     /** Starts loading a short range, and does not wait for it. */
     default void requestRange(long start, long end) {}
 
-    /**
-     * Loads a range in the background, and returns its share of what one scan should request ahead of its reads. That is
-     * more for a slower source.
-     */
+    /** Downloads a range in the background, and returns its share of what one scan should request ahead of its reads. */
     default double startReadAhead(long start, long end) {
         return 1;
     }

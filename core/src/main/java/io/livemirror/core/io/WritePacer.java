@@ -10,11 +10,11 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class WritePacer {
     public static final int SYNC_INTERVAL_BYTES = 2 << 20;
 
-    private final IoClass.Action sync;
+    private final IoClass.Action<IOException> sync;
     private final AtomicLong unsyncedBytes;
 
     /** The first {@code unpacedBytes} cause no sync, for a file that is usually deleted before it reaches the device. */
-    public WritePacer(IoClass.Action sync, long unpacedBytes) {
+    public WritePacer(IoClass.Action<IOException> sync, long unpacedBytes) {
         this.sync = sync;
         unsyncedBytes = new AtomicLong(-unpacedBytes);
     }

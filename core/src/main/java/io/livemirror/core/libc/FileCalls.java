@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class FileCalls {
     private static final int O_RDONLY = 0;
     private static final int O_WRONLY = 1;
+    private static final int O_DIRECT = "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
     private static final int FALLOC_FL_KEEP_SIZE = 1;
     private static final int FALLOC_FL_PUNCH_HOLE = 2;
     private static final int POSIX_FADV_RANDOM = 1;
@@ -57,6 +58,11 @@ public final class FileCalls {
         int descriptor = openFile(path, O_RDONLY);
         adviseRange(descriptor, 0, 0, POSIX_FADV_RANDOM);
         return descriptor;
+    }
+
+    /** Returns a descriptor for {@link AsynchronousReads}, which bypasses the page cache and needs aligned reads. */
+    public static int openForDirectReading(Path path) {
+        return openFile(path, O_RDONLY | O_DIRECT);
     }
 
     /** Returns the number of bytes that were read to {@code address}, which is 0 at the end of the file. */

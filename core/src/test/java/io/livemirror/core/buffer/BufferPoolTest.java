@@ -74,7 +74,7 @@ class BufferPoolTest {
         scanBuffers(table, SLOT_COUNT, BufferPool.Region.TRANSIENT);
 
         assertThat(LongStream.range(0, range.getByteSize() / PagedRange.PAGE_BYTES))
-                .noneMatch(page -> range.requestPage(page * PagedRange.PAGE_BYTES));
+                .noneMatch(page -> BufferTable.getAddress(range.referencePage(page * PagedRange.PAGE_BYTES)) == 0);
     }
 
     @Test
@@ -95,7 +95,7 @@ class BufferPoolTest {
     @Test
     void queryIsRefusedWhilePinnedBuffersExceedTheCapacity() throws IOException {
         BufferTable table = new BufferTable(1);
-        IoClass.Action load = () -> {
+        IoClass.Action<IOException> load = () -> {
             try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.COLUMNS, POOL_BYTES + 1)) {
                 allocation.publishAndPin(table, 0, allocation.getMemory());
             }

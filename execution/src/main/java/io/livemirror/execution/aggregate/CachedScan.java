@@ -58,6 +58,7 @@ final class CachedScan implements MorselSource {
         for (PinnedSource source : sources) {
             TableHistory history = source.pin().findHistory(shape.scan().table().id());
             if (history != null) {
+                history.requestRowCopies(shape.scan().columnIds());
                 addMorsels(source, history);
             }
         }

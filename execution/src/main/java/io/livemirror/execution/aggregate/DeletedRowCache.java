@@ -107,8 +107,12 @@ final class DeletedRowCache {
                 return null;
             }
             VectorBuffer buffer = new VectorBuffer(column.type().getStoredType());
+            long[] copiedRowIds = Arrays.copyOfRange(rowIds, firstIndex, rowIds.length);
+            if (history.hasRowCopies()) {
+                history.prefetchRows(copiedRowIds);
+            }
             if (!history.tryVisitRows(
-                    Arrays.copyOfRange(rowIds, firstIndex, rowIds.length),
+                    copiedRowIds,
                     (reader, rows) ->
                             reader.getSchemaVersion() <= table.version() && copyValues(reader, column, rows, buffer))) {
                 return null;

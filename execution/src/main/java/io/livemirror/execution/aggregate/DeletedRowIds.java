@@ -5,6 +5,7 @@ import io.livemirror.storage.history.HistorySnapshot;
 import io.livemirror.storage.memory.PairArray;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class DeletedRowIds {
     private static final int MAX_LINEAR_SEARCH_COUNT = 48;
 
     private static final int MAX_ROW_COUNT = 1 << 20;
+    private static final int MIN_PREFETCHED_ROW_COUNT = 1 << 13;
 
     private final long expectedEndRowId;
     private final List<Interval> intervals = new ArrayList<>(1);
@@ -32,6 +34,7 @@ final class DeletedRowIds {
         private final int count;
         private int linearSearchCount;
         private boolean isSorted;
+        private final BitSet prefetchedIndexes = new BitSet(0);
 
         private Interval(long afterTimestamp, long throughTimestamp, long endRowId, long[] rowIds, int count) {
             this.afterTimestamp = afterTimestamp;
@@ -64,6 +67,14 @@ final class DeletedRowIds {
                 sortRowIds();
             }
             return Arrays.copyOfRange(rowIds, from, to);
+        }
+
+        /** Returns the ids of a range, and of the next partials too, or none if an earlier call has returned them. */
+        synchronized long[] claimPrefetchedRowIds(int from, int to) {
+            int start = Math.min(to, prefetchedIndexes.nextClearBit(from));
+            int end = start == to ? to : Math.clamp(start + MIN_PREFETCHED_ROW_COUNT, to, count);
+            prefetchedIndexes.set(start, end);
+            return copySortedRowIds(start, end);
         }
 
         private void sortRowIds() {

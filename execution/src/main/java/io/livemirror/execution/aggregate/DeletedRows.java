@@ -64,6 +64,15 @@ record DeletedRows(Part pruned, Part unpruned) {
             ListedRowScanner rows, Request request, DeletedRowIds.Interval interval, long firstRowId, long endRowId) {
         int from = interval.countRowsBefore(firstRowId);
         int to = interval.countRowsBefore(endRowId);
+        if (rows.history().hasRowCopies()) {
+            return new Part(to - from, (ranges, sink) -> {
+                if (from == to) {
+                    return true;
+                }
+                rows.history().prefetchRows(interval.claimPrefetchedRowIds(from, to));
+                return rows.tryScanRows(interval.copySortedRowIds(from, to), ranges, sink);
+            });
+        }
         boolean visitsGroups = request.throughTimestamp == rows.source().pin().getTimestamp()
                 && from < to
                 && rows.history().countRowGroups(firstRowId, endRowId) <= Math.min(MAX_VISITED_GROUP_COUNT, to - from);

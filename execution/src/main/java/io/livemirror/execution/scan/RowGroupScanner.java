@@ -136,6 +136,8 @@ public final class RowGroupScanner {
      */
     public void scanListedRows(
             EncodedColumn[] columns, List<ColumnRange> ranges, int[] unorderedRows, int toRow, BatchSink sink) {
+        releaseBlocks(columns);
+        context.yieldToScheduler();
         int[] rowIndexes = groupByBlock(unorderedRows, toRow);
         int count = rowIndexes.length;
         discardRows();

@@ -6,11 +6,9 @@ import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.PooledThreadBudget;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,18 +76,11 @@ final class QueryThread extends Thread implements IoClass.Provider {
     }
 
     @Override
-    public void runBlocking(IoClass.Action action) throws IOException {
-        Optional<IOException> failure = Objects.requireNonNull(currentTask).callBlocking(() -> {
-            try {
-                action.run();
-                return Optional.empty();
-            } catch (IOException e) {
-                return Optional.of(e);
-            }
+    public void runBlocking(Runnable action) {
+        Objects.requireNonNull(currentTask).callBlocking(() -> {
+            action.run();
+            return true;
         });
-        if (failure.isPresent()) {
-            throw failure.get();
-        }
     }
 
     boolean isInBackground() {

@@ -1,6 +1,8 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.LocalFile;
+import io.livemirror.core.io.LocalRange;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
@@ -37,6 +39,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,10 +81,13 @@ final class ParcelStore implements StoreListener, Clock, AutoCloseable {
     long metadataBytes;
     long checkpointCount;
 
+    /** If set, every read counts as one of the disk. Its direct read of this file fails, so it falls back to the object. */
+    LocalFile missingFile;
+
     /** Runs each step of the replay thread. */
     Consumer<Runnable> stepRunner = Runnable::run;
 
-    private final StorageEngine engine;
+    final StorageEngine engine;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final ChangeRow row = new ChangeRow(SCHEMA);
     private final ChangeBatchBuilder builder = new ChangeBatchBuilder(0, (_, encoded) -> applyBatch(encoded));
@@ -274,7 +280,15 @@ final class ParcelStore implements StoreListener, Clock, AutoCloseable {
 
         @Override
         public ReadableFile open(String key, ObjectStore.Caching caching) {
-            return ReadableFile.wrapSegment(MemorySegment.ofArray(get(key)));
+            ReadableFile content = ReadableFile.wrapSegment(MemorySegment.ofArray(get(key)));
+            return missingFile == null
+                    ? content
+                    : (ReadableFile) Proxy.newProxyInstance(
+                            getClass().getClassLoader(),
+                            new Class<?>[] {ReadableFile.class},
+                            (_, method, arguments) -> method.getName().equals("findUncachedRange")
+                                    ? new LocalRange(missingFile, 0, 1)
+                                    : method.invoke(content, arguments));
         }
 
         @Override

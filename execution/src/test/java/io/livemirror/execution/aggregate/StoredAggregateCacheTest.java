@@ -2,6 +2,7 @@ package io.livemirror.execution.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.io.LocalFile;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.plan.PlanNode.Aggregate;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredAggregateCacheTest {
     private static final int ROW_COUNT = 20_480;
@@ -76,6 +78,25 @@ class StoredAggregateCacheTest {
                 assertThat(checkAnswer(parcels, cache, node, parcels.nowMicros, directory) > 0)
                         .isEqualTo(run == 0);
             }
+        }
+    }
+
+    /** With small partials the queries share the values of deleted rows, and with large ones they do not. */
+    @ParameterizedTest
+    @ValueSource(ints = {4096, 1 << 22})
+    void correctionFromRowCopiesEqualsScan(int minPartialRowCount, @TempDir Path directory) throws IOException {
+        try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 2048)) {
+            parcels.missingFile = new LocalFile(() -> directory.resolve("missing"), 1, () -> {});
+            AggregateCache cache = new AggregateCache(1 << 28, parcels, minPartialRowCount);
+            parcels.loadRows(2 * ROW_COUNT);
+            for (int run = 0; run < 40; run++) {
+                parcels.engine.getBufferPool().evictAllBuffers();
+                parcels.updateRows(1_000_000, 300);
+                Aggregate node = parcels.createDashboard("count", 1, 4_000_000);
+                assertThat(checkAnswer(parcels, cache, node, parcels.nowMicros, directory) > 0)
+                        .isEqualTo(run == 0);
+            }
+            assertThat(directory.resolve("spill")).isNotEmptyDirectory();
         }
     }
 

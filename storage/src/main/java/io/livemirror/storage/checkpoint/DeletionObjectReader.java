@@ -99,7 +99,7 @@ final class DeletionObjectReader {
         unspilledEntryCount++;
         if (unspilledEntryCount > context.configuration().memoryLimitBytes() / SPILL_ENTRY_COUNT_DIVISOR) {
             unspilledEntryCount = 0;
-            new HistorySpillTask(context, tables.getTables()).runInline();
+            new HistorySpillTask(context, tables.getTables(), Long.MAX_VALUE).runInline();
         }
     }
 

@@ -90,11 +90,16 @@ public final class LocalStorageEngine implements StorageEngine {
         SourceObjects objects = createObjects(sourceId);
         SourceContext context =
                 new SourceContext(sourceId, configuration, clock, budget, objects, new SnapshotRegistry());
-        LocalSourceStore store =
-                new LocalSourceStore(context, listener, background, rewritePermits, new DiskActivity(disk));
+        DiskActivity diskActivity = new DiskActivity(disk);
+        LocalSourceStore store = new LocalSourceStore(context, listener, background, rewritePermits, diskActivity);
         try {
             if (checkpointName != null) {
                 store.restoreCheckpoint(checkpointName, withIndex);
+                if (!budget.getBufferPool().mayPreloadIndex()) {
+                    // Replay receives seconds of its backlog at once, before it could notice that the index is on the
+                    // disk.
+                    diskActivity.markDiskBound();
+                }
             }
             return store;
         } catch (IOException | RuntimeException e) {

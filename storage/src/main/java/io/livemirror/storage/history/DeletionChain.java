@@ -3,6 +3,8 @@ package io.livemirror.storage.history;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
@@ -69,7 +71,7 @@ public final class DeletionChain extends HistoryLog {
             return 0;
         }
         try (HistorySnapshot dropped = openChunks(expired)) {
-            collapsedSets = collapseEntries(dropped, pinTimestamps);
+            collapsedSets = pinTimestamps.length == 0 ? List.of() : collapseEntries(dropped, pinTimestamps);
         }
         if (expired.length > 0) {
 
@@ -91,13 +93,26 @@ public final class DeletionChain extends HistoryLog {
     private List<CollapsedSet> collapseEntries(HistorySnapshot expired, long[] pinTimestamps) {
         List<CollapsedSet> sets = new ArrayList<>();
         List<CollapsedSet> oldSets = collapsedSets;
+        // A spilled chunk is read from its file, so all pins share one pass.
+        LongArrayList timestamps = new LongArrayList();
+        IntArrayList rowIndexes = new IntArrayList();
+        expired.forEachEntry(pinTimestamps[0], Long.MAX_VALUE, (timestamp, rowIndex) -> {
+            timestamps.addLong(timestamp);
+            rowIndexes.addInt((int) rowIndex);
+        });
+        int[] expiredRows = rowIndexes.toIntArray();
+        int entryIndex = 0;
         int setIndex = 0;
         for (int pinIndex = 0; pinIndex < pinTimestamps.length; pinIndex++) {
             long pinTimestamp = pinTimestamps[pinIndex];
             long nextTimestamp = pinIndex + 1 < pinTimestamps.length ? pinTimestamps[pinIndex + 1] : Long.MAX_VALUE;
-            RoaringBitmap merged = expired.hasEntryThrough(nextTimestamp)
-                    ? collectRows(expired, pinTimestamp, nextTimestamp)
-                    : NO_ROWS;
+            int firstEntryIndex = entryIndex;
+            while (entryIndex < expiredRows.length && timestamps.getLong(entryIndex) <= nextTimestamp) {
+                entryIndex++;
+            }
+            RoaringBitmap merged = entryIndex == firstEntryIndex
+                    ? NO_ROWS
+                    : createRowSet(Arrays.copyOfRange(expiredRows, firstEntryIndex, entryIndex));
             for (; setIndex < oldSets.size() && oldSets.get(setIndex).pinTimestamp < nextTimestamp; setIndex++) {
                 CollapsedSet set = oldSets.get(setIndex);
                 if (set.pinTimestamp >= pinTimestamp) {
@@ -141,11 +156,7 @@ public final class DeletionChain extends HistoryLog {
         }
     }
 
-    private static RoaringBitmap collectRows(HistorySnapshot entries, long afterTimestamp, long throughTimestamp) {
-        int[] rowIndexes = new RowCollector(0, Integer.MAX_VALUE).listRows(entries, afterTimestamp, throughTimestamp);
-        if (rowIndexes.length == 0) {
-            return NO_ROWS;
-        }
+    private static RoaringBitmap createRowSet(int[] rowIndexes) {
         int wordCount = Arrays.stream(rowIndexes).max().orElse(0) / Long.SIZE + 1;
         if (wordCount > MAX_WORDS_PER_ROW * rowIndexes.length) {
             return RoaringBitmap.bitmapOf(rowIndexes);

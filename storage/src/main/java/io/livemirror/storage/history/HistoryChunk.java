@@ -67,7 +67,7 @@ public final class HistoryChunk {
         return entries != null ? entries[index] : Objects.requireNonNull(spilledEntries).lastTimestamp;
     }
 
-    long getHeapBytes() {
+    public long getHeapBytes() {
         long[] entries = heapEntries;
         return entries == null ? 0 : (long) entries.length * Long.BYTES;
     }

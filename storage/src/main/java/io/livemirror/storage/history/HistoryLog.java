@@ -133,6 +133,15 @@ public abstract class HistoryLog {
         }
     }
 
+    /** Like {@link #collectHeapChunks}, for the full chunks that hold no entry newer than {@code timestamp}. */
+    public final void collectOldHeapChunks(long timestamp, List<HistoryChunk> target) {
+        for (HistoryChunk chunk : findExpiredChunks(timestamp, chunks.length - 1)) {
+            if (chunk.getHeapBytes() > 0) {
+                target.add(chunk);
+            }
+        }
+    }
+
     /** Returns the heap bytes of the chunks after the last spilled one. Chunks are spilled oldest first. */
     public final long getHeapBytes() {
         HistoryChunk[] current = chunks;

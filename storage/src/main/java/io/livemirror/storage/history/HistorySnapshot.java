@@ -66,10 +66,6 @@ public final class HistorySnapshot implements AutoCloseable {
         }
     }
 
-    boolean hasEntryThrough(long timestamp) {
-        return chunks.length > 0 && chunks[0].getFirstTimestamp() <= timestamp;
-    }
-
     public int countNewerEntries(long timestamp) {
         int firstChunkIndex = findChunk(timestamp);
         int newerCount = 0;

@@ -13,6 +13,9 @@ public final class ColdRunSearch {
 
     public static final long FINISHED = -2;
 
+    /** The page that has a key is seldom needed again, so only one in this many enters the pool. */
+    private static final int POOL_ADMISSION_INTERVAL = 16;
+
     private final IndexRun[] runs;
     private final long code;
     private final long hash;
@@ -22,6 +25,7 @@ public final class ColdRunSearch {
     private int partitionIndex = -1;
     private int entryIndex;
     private int endEntryIndex;
+    private long foundRowId;
 
     /** What the search reads next. The page has been requested when the stage begins. */
     private enum Stage {
@@ -29,7 +33,9 @@ public final class ColdRunSearch {
         FILTER,
         DIRECTORY,
         BUCKET,
-        ENTRY
+        ENTRY,
+        /** The partition has only one entry for the code, which has been read. */
+        FOUND
     }
 
     /**
@@ -47,6 +53,10 @@ public final class ColdRunSearch {
     /** Returns the row id of the next entry, {@link #SUSPENDED} or {@link #FINISHED}. */
     public long findNextRowId(PageLoader pages) {
         while (true) {
+            if (stage == Stage.FOUND) {
+                stage = Stage.NEXT_PARTITION;
+                return foundRowId;
+            }
             if (stage == Stage.NEXT_PARTITION && !selectNextPartition()) {
                 return FINISHED;
             }
@@ -90,8 +100,12 @@ public final class ColdRunSearch {
                 stage = Stage.BUCKET;
                 long offset = partition.getEntryOffset(entryIndex);
                 // Entries are read 8 bytes at a time.
-                yield pages.requestRange(
-                        getPayload(), offset, partition.getEntryOffset(endEntryIndex) + Long.BYTES - offset);
+                long byteCount = partition.getEntryOffset(endEntryIndex) + Long.BYTES - offset;
+                boolean bypassesPool = offset % PagedRange.PAGE_BYTES + byteCount <= PagedRange.PAGE_BYTES
+                        && hash % POOL_ADMISSION_INTERVAL != 0;
+                yield bypassesPool
+                        ? pages.requestPage(getPayload(), offset, slot -> tryReadOnlyEntry(partition, slot))
+                        : pages.requestRange(getPayload(), offset, byteCount);
             }
             default -> {
                 entryIndex = partition.findFirstEntry(
@@ -100,6 +114,21 @@ public final class ColdRunSearch {
                 yield false;
             }
         };
+    }
+
+    /** Returns false unless the bucket has exactly one entry for the code. Replay repeats a lookup that has found nothing. */
+    private boolean tryReadOnlyEntry(RunPartition partition, long slot) {
+        PagedRange payload = getPayload();
+        long codeOffset = partition.getCodeOffset(code);
+        int index = partition.findFirstEntry(payload, slot, entryIndex, endEntryIndex, codeOffset);
+        if (index == endEntryIndex
+                || partition.readCodeOffset(payload, slot, index) != codeOffset
+                || (index + 1 < endEntryIndex && partition.readCodeOffset(payload, slot, index + 1) == codeOffset)) {
+            return false;
+        }
+        foundRowId = partition.readRowId(payload, slot, index);
+        stage = Stage.FOUND;
+        return true;
     }
 
     private PagedRange getPayload() {
@@ -122,30 +151,16 @@ public final class ColdRunSearch {
             return false;
         }
         runIndex = olderRunIndex;
-        partitionIndex = findLastPartitionIndex(runs[runIndex].getPartitions());
+        partitionIndex = runs[runIndex].findLastPartitionIndex(code);
         return true;
     }
 
     /** Returns the newest run before the current one whose partitions' bounds include the code, or -1. */
     private int findOlderRunIndex() {
         int index = runIndex - 1;
-        while (index >= 0 && findLastPartitionIndex(runs[index].getPartitions()) < 0) {
+        while (index >= 0 && runs[index].findLastPartitionIndex(code) < 0) {
             index--;
         }
         return index;
-    }
-
-    private int findLastPartitionIndex(RunPartition[] partitions) {
-        if (partitions.length == 0
-                || code < partitions[0].minCode
-                || code > partitions[partitions.length - 1].maxCode) {
-            return -1;
-        }
-        int low = 0;
-        for (int length = partitions.length; length > 1; length -= length >>> 1) {
-            int half = length >>> 1;
-            low += partitions[low + half].minCode <= code ? half : 0;
-        }
-        return code <= partitions[low].maxCode ? low : -1;
     }
 }

@@ -163,6 +163,19 @@ public final class IndexRun implements AutoCloseable {
         }
     }
 
+    /** Returns the last partition whose bounds include {@code code}, or -1. */
+    int findLastPartitionIndex(long code) {
+        if (code < minCode || code > maxCode) {
+            return -1;
+        }
+        int low = 0;
+        for (int length = partitions.length; length > 1; length -= length >>> 1) {
+            int half = length >>> 1;
+            low += startsAtOrBefore(low + half, code) ? half : 0;
+        }
+        return code <= summaries[low * LONGS_PER_SUMMARY] ? low : -1;
+    }
+
     /** Returns -1 if {@code left < right} and 0 otherwise, without a branch to mispredict. */
     private static int computeLessMask(long left, long right) {
         long difference = left - right;

@@ -19,7 +19,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves all of a source's history from the heap to one local file, which is needed while the horizon stands still.
+ * Moves a source's history from the heap to one local file, which is needed while the horizon stands still.
  * Readers can use a chunk at any time, so the file is closed by the garbage collector.
  */
 public final class HistorySpillTask implements Task {
@@ -30,8 +30,19 @@ public final class HistorySpillTask implements Task {
     private final IntArrayList checksums = new IntArrayList();
     private @Nullable CheckedFile spilled;
 
-    public HistorySpillTask(SourceContext context, List<TableStore> tables) {
+    /** Spills only the deletion logs below the horizon, if those exceed a quarter of {@code heapBytes}. */
+    public HistorySpillTask(SourceContext context, List<TableStore> tables, long heapBytes) {
         this.context = context;
+        for (TableStore table : tables) {
+            table.getTracker()
+                    .getDeletions()
+                    .collectOldHeapChunks(context.snapshots().getHorizon(), chunks);
+        }
+        // Only cached aggregates still need those. Replay would soon have to read the others back.
+        if (chunks.stream().mapToLong(HistoryChunk::getHeapBytes).sum() > heapBytes / 4) {
+            return;
+        }
+        chunks.clear();
         for (TableStore table : tables) {
             table.getTimeline().collectHeapChunks(chunks);
             table.getTracker().collectHeapChunks(chunks);

@@ -249,9 +249,12 @@ public final class MaintenanceScheduler {
             changes.cancelRequests();
             return;
         }
-        long maxMicros = pressure == Pressure.LOW ? MAX_RETENTION_MICROS : MAX_RETENTION_MICROS / 20;
+        // Retained write buffers take their memory from the buffer pool, which a table with row copies already exceeds.
+        boolean hasRowCopies = changes.getRowCopyDemand().hasCopies();
+        long groupMicros = pressure == Pressure.LOW && !hasRowCopies ? MAX_RETENTION_MICROS : MAX_RETENTION_MICROS / 20;
+        long horizon = Math.max(source.snapshots().getHorizon(), Long.MIN_VALUE + MAX_RETENTION_MICROS);
         changes.expireRequests(
-                nowNanos, Math.max(source.snapshots().getHorizon(), Long.MIN_VALUE + maxMicros) - maxMicros);
+                nowNanos, horizon - (hasRowCopies ? MAX_RETENTION_MICROS : groupMicros), horizon - groupMicros);
     }
 
     private void startHistorySpill(long nowNanos) {
@@ -259,7 +262,7 @@ public final class MaintenanceScheduler {
         if (budget.isHistoryOverLimit()
                 && historySpillSlot.isReady(nowNanos)
                 && accountedHistoryBytes > budget.getHistoryAccount().getUsedBytes() / MIN_HISTORY_SHARE_DIVISOR) {
-            historySpillSlot.submitTask(new HistorySpillTask(source, tables.getTables()));
+            historySpillSlot.submitTask(new HistorySpillTask(source, tables.getTables(), accountedHistoryBytes));
             entries.values().forEach(entry -> entry.historyBytes = 0);
             accountHistory(0);
         }

@@ -43,6 +43,8 @@ final class TableMaintenance {
     private final JobSlot runAdoptionSlot;
     private final JobSlot localIndexSlot;
     private final JobSlot indexMergeSlot;
+    private final JobSlot rowCopySlot;
+    private final RowCopyPlanner rowCopyPlanner;
     private final Set<RangeObject> salvagedFiles = new HashSet<>();
     private boolean hasWaitingBuffers;
     private boolean lacksRewritePermit;
@@ -68,6 +70,8 @@ final class TableMaintenance {
         runAdoptionSlot = new JobSlot(context, onJobFinished);
         localIndexSlot = new JobSlot(context, onJobFinished);
         indexMergeSlot = new JobSlot(context, onJobFinished);
+        rowCopySlot = new JobSlot(context, onJobFinished);
+        rowCopyPlanner = new RowCopyPlanner(source, table);
         nextRewritePlanningNanos = source.clock().getMonotonicNanos();
     }
 
@@ -121,6 +125,10 @@ final class TableMaintenance {
         }
         if (pressure.isAtLeast(Pressure.HIGH)) {
             startLocalSpills(term == null, pressure, nowNanos);
+        }
+        Task rowCopyTask = rowCopyPlanner.planNextCopies(nowNanos);
+        if (rowCopyTask != null && rowCopySlot.isReady(nowNanos) && tryAcquireRewritePermit()) {
+            rowCopySlot.submitRewrite(rowCopyTask);
         }
         RecentKeyTable recentKeys = table.getRecentKeys();
         boolean isOversized =

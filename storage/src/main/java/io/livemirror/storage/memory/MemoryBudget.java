@@ -26,6 +26,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final MemoryAccount bufferHeapAccount;
     private final MemoryAccount indexAccount;
     private final MemoryAccount historyAccount;
+    private final MemoryAccount recordAccount;
 
     /** How much of the budget is in use. Each level adds to the responses of the previous one. */
     public enum Pressure {
@@ -52,6 +53,7 @@ public final class MemoryBudget implements AutoCloseable {
         bufferHeapAccount = new MemoryAccount(pages);
         indexAccount = new MemoryAccount(pages);
         historyAccount = new MemoryAccount(pages);
+        recordAccount = new MemoryAccount(pages);
         bufferPool = new BufferPool(limitBytes, this::computeBufferPoolBytes);
     }
 
@@ -69,6 +71,15 @@ public final class MemoryBudget implements AutoCloseable {
 
     public MemoryAccount getHistoryAccount() {
         return historyAccount;
+    }
+
+    /** Counts the records that have been read from row copies. They take up to half of the limit of history. */
+    public MemoryAccount getRecordAccount() {
+        return recordAccount;
+    }
+
+    public boolean hasRoomForRecords() {
+        return recordAccount.getUsedBytes() < historyLimitBytes / 2;
     }
 
     public Pressure getPressure() {
@@ -120,7 +131,7 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     public boolean isHistoryOverLimit() {
-        return historyAccount.getUsedBytes() > historyLimitBytes;
+        return historyAccount.getUsedBytes() + recordAccount.getUsedBytes() > historyLimitBytes;
     }
 
     public MemoryUsage getUsage() {

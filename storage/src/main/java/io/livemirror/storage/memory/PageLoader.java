@@ -1,29 +1,29 @@
 package io.livemirror.storage.memory;
 
 import io.livemirror.core.file.PagedRange;
-import java.util.ArrayList;
-import java.util.List;
+import io.livemirror.core.io.ReadBatch;
+import java.util.function.LongPredicate;
 
-/** Reads pages from disk in parallel, for one thread: it requests all pages of a round, and then waits for each. */
+/** Reads pages from disk in parallel, for one thread: it requests all pages of a round, and then waits for them. */
 public final class PageLoader {
-    private final List<Page> requestedPages = new ArrayList<>();
+    private final ReadBatch batch = new ReadBatch();
 
-    private record Page(PagedRange range, long offset) {}
-
-    /** Starts reading the pages of a part of {@code range} that are not in the pool, and returns whether there are any. */
+    /** Requests the pages of a part of {@code range}, and returns whether one of them must come from the disk. */
     public boolean requestRange(PagedRange range, long offset, long byteCount) {
-        int previousCount = requestedPages.size();
+        boolean mustWait = false;
         for (long start = offset & -PagedRange.PAGE_BYTES; start < offset + byteCount; start += PagedRange.PAGE_BYTES) {
-            if (range.requestPage(start)) {
-                requestedPages.add(new Page(range, start));
-            }
+            mustWait |= requestPage(range, start, _ -> false);
         }
-        return requestedPages.size() > previousCount;
+        return mustWait;
     }
 
-    /** Waits until all requested pages are in the pool. */
+    /** See {@link PagedRange#requestPage}. */
+    public boolean requestPage(PagedRange range, long offset, LongPredicate reader) {
+        return range.requestPage(offset, batch, reader);
+    }
+
+    /** Completes the requests. A page whose read has failed stays absent, and its next use reads it again. */
     public void waitForRanges() {
-        requestedPages.forEach(page -> page.range.readLong(page.offset));
-        requestedPages.clear();
+        batch.runReads();
     }
 }

@@ -17,7 +17,7 @@ final class PagePool implements AutoCloseable {
     static final int SLAB_BYTES = 8 << 20;
 
     private static final int SLAB_PAGE_COUNT = SLAB_BYTES / PAGE_BYTES;
-    private static final int KEPT_RESERVE_FACTOR = 4;
+    private static final int KEPT_RESERVE_FACTOR = 2;
 
     private final Executor background;
     private final long reserveBytes;

@@ -1,5 +1,6 @@
 package io.livemirror.storage.object;
 
+import io.livemirror.core.io.LocalRange;
 import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -38,6 +39,11 @@ final class OpenObject implements ReadableFile {
     @Override
     public boolean loadRange(long start, long end) throws IOException {
         return getFile().loadRange(start, end);
+    }
+
+    @Override
+    public @Nullable LocalRange findUncachedRange(long start, long end) {
+        return getFile().findUncachedRange(start, end);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.livemirror.storage.object;
 
+import io.livemirror.core.io.LocalRange;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.storage.memory.ReferenceCounted;
 import java.io.IOException;
@@ -69,6 +70,11 @@ final class OpenPack extends ReferenceCounted implements VerifiedCopy {
         @Override
         public boolean loadRange(long start, long end) throws IOException {
             return object.loadRange(slice.offset() + start, slice.offset() + end);
+        }
+
+        @Override
+        public @Nullable LocalRange findUncachedRange(long start, long end) {
+            return object.findUncachedRange(slice.offset() + start, slice.offset() + end);
         }
 
         @Override

@@ -4,6 +4,7 @@ import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.ObjectEnvelope;
+import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.ObjectStore;
@@ -85,6 +86,10 @@ public final class SourceObjects {
     /** Keeps every object that has not been released from being deleted. */
     public ObjectReferences.Reference referenceAllObjects() {
         return references.referenceAllObjects(sourceId);
+    }
+
+    public DiskSpace getSpillSpace() {
+        return spillDirectory.getDiskSpace();
     }
 
     public ObjectOutput createOutput() {

@@ -33,6 +33,10 @@ public final class SpillDirectory implements AutoCloseable {
         diskSpace = disk.measureSpace(directory);
     }
 
+    DiskSpace getDiskSpace() {
+        return diskSpace;
+    }
+
     public ObjectOutput createOutput() {
         return new ObjectOutput(this, disk, directory.resolve(nextFileNumber.getAndIncrement() + ".spill"));
     }

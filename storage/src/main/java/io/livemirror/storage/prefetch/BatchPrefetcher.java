@@ -4,10 +4,9 @@ import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.memory.PageLoader;
-import io.livemirror.storage.memory.PairArray;
-import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.Pin;
 import io.livemirror.storage.snapshot.TableVersion;
+import io.livemirror.storage.table.PrefetchedRows;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
@@ -16,15 +15,17 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up the keys of batches in one source's index runs before they are replayed. All lookups advance in rounds, and
- * the disk reads of a round are in flight together. The rows that are found are put in the hash tables, so that replay
+ * the disk reads of a round are in flight together. The rows that are found are handed to replay, which then
  * does not read the runs for them. Thread-safe.
  */
 public final class BatchPrefetcher {
     private final SourceContext context;
     private final SourceTables tables;
+    private @Nullable RecentCodeFilter recentCodes;
 
     public BatchPrefetcher(SourceContext context, SourceTables tables) {
         this.context = context;
@@ -45,12 +46,19 @@ public final class BatchPrefetcher {
         }
     }
 
-    private static List<TableLookups> createLookups(Pin pin, ChangeBatch batch) {
+    private synchronized RecentCodeFilter getRecentCodes() {
+        if (recentCodes == null) {
+            recentCodes = new RecentCodeFilter();
+        }
+        return recentCodes;
+    }
+
+    private List<TableLookups> createLookups(Pin pin, ChangeBatch batch) {
         List<TableLookups> lookups = new ArrayList<>();
         for (TableChanges changes : batch.tables()) {
             TableVersion table = pin.findTable(changes.schema().id());
             if (table != null && table.runs().length > 0) {
-                lookups.add(new TableLookups(table, changes));
+                lookups.add(new TableLookups(table, changes, getRecentCodes()));
             }
         }
         return lookups;
@@ -71,24 +79,13 @@ public final class BatchPrefetcher {
     }
 
     private Prefetch createResult(List<TableLookups> tableLookups) {
-        Map<Integer, PairArray> entriesByTableId = new HashMap<>();
-        tableLookups.forEach(
-                table -> entriesByTableId.put(table.changes.schema().id(), table.listEntries()));
-        return () -> entriesByTableId.forEach(this::installEntries);
-    }
-
-    /** The hash table may hold only live rows, and the batches before this one may have deleted some. */
-    private void installEntries(int tableId, PairArray entries) {
-        TableStore table = tables.findTable(tableId);
-        for (int index = 0; table != null && index < entries.getSize(); index++) {
-            long rowId = entries.getValue(index);
-            RowGroup group = rowId < table.getCurrentEpoch().floorRowId()
-                    ? null
-                    : table.getVersion().groups().findGroup(rowId);
-            int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
-            if (group != null && rowIndex >= 0 && group.isLive(rowIndex)) {
-                table.getRecentKeys().putEntry(entries.getKey(index), rowId, rowId);
+        Map<Integer, PrefetchedRows> rowsByTableId = new HashMap<>();
+        tableLookups.forEach(table -> rowsByTableId.put(table.changes.schema().id(), table.collectRows()));
+        return () -> rowsByTableId.forEach((tableId, rows) -> {
+            TableStore table = tables.findTable(tableId);
+            if (table != null) {
+                table.setPrefetchedRows(rows);
             }
-        }
+        });
     }
 }

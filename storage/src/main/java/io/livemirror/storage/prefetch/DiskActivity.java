@@ -35,10 +35,14 @@ public final class DiskActivity {
         int change = disk.countThreadTransfers() == startTransferCount ? -1 : TRANSFER_SCORE;
         int newScore = score.updateAndGet(current -> Math.clamp(current + change, 0, MAX_SCORE));
         if (!isDiskBound && newScore >= START_SCORE) {
-            score.set(MAX_SCORE);
-            isDiskBound = true;
+            markDiskBound();
         } else if (isDiskBound && newScore == 0) {
             isDiskBound = false;
         }
+    }
+
+    public void markDiskBound() {
+        score.set(MAX_SCORE);
+        isDiskBound = true;
     }
 }

@@ -5,9 +5,9 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.Operation;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.index.KeyCoder;
-import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.TableVersion;
+import io.livemirror.storage.table.PrefetchedRows;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,7 +17,7 @@ final class TableLookups {
     final List<KeyLookup> lookups = new ArrayList<>();
     private final KeyCoder coder;
 
-    TableLookups(TableVersion table, TableChanges changes) {
+    TableLookups(TableVersion table, TableChanges changes, RecentCodeFilter recentCodes) {
         this.changes = changes;
         coder = table.keyCoder();
         long[] rowCodes = computeCodes(
@@ -28,12 +28,17 @@ final class TableLookups {
         for (byte operation : changes.operations()) {
             if (Operation.hasKey(operation)) {
                 int newRowIndex = Operation.hasRow(operation) ? rowIndex : KeyLookup.NO_NEW_ROW;
-                lookups.add(new KeyLookup(table, keyCodes[keyIndex++], true, newRowIndex));
+                if (recentCodes.addCode(changes.schema().id(), keyCodes[keyIndex])) {
+                    lookups.add(new KeyLookup(table, keyCodes[keyIndex], true, newRowIndex));
+                }
+                keyIndex++;
             }
             if (Operation.hasRow(operation)) {
                 boolean isUpdate = operation == Operation.UPDATE;
-                lookups.add(
-                        new KeyLookup(table, rowCodes[rowIndex], isUpdate, isUpdate ? rowIndex : KeyLookup.NO_NEW_ROW));
+                if (recentCodes.addCode(changes.schema().id(), rowCodes[rowIndex])) {
+                    lookups.add(new KeyLookup(
+                            table, rowCodes[rowIndex], isUpdate, isUpdate ? rowIndex : KeyLookup.NO_NEW_ROW));
+                }
                 rowIndex++;
             }
         }
@@ -70,14 +75,13 @@ final class TableLookups {
         return flags != null && lookup.newRowIndex != KeyLookup.NO_NEW_ROW && flags[lookup.newRowIndex];
     }
 
-    /** Returns the code and the row id of each row that was found. */
-    PairArray listEntries() {
-        PairArray entries = new PairArray(lookups.size());
+    PrefetchedRows collectRows() {
+        PrefetchedRows rows = new PrefetchedRows();
         for (KeyLookup lookup : lookups) {
             if (lookup.getGroup() != null) {
-                entries.addPair(lookup.code, lookup.getRowId());
+                rows.addRow(lookup.code, lookup.getRowId());
             }
         }
-        return entries;
+        return rows;
     }
 }

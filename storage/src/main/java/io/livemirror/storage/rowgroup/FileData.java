@@ -11,6 +11,7 @@ import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.file.DataFile;
 import io.livemirror.core.file.DataFileWriter;
 import io.livemirror.core.file.FileColumnReader;
+import io.livemirror.core.file.RecordLayout;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
@@ -26,6 +27,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,8 @@ public final class FileData extends RowData implements VerifiedCopy {
     private final DataFile file;
     private final RowIdMap rowIds;
     private final int schemaVersion;
+    private volatile @Nullable RowCopy rowCopy;
+    private volatile List<Integer> copiedColumnIds = List.of();
 
     /** Opens {@code content}, which it then owns. */
     private FileData(CheckedFile content, BufferPool pool) {
@@ -134,6 +138,38 @@ public final class FileData extends RowData implements VerifiedCopy {
         }
     }
 
+    public @Nullable RowCopy findRowCopy() {
+        return rowCopy;
+    }
+
+    /** Returns the columns that were requested for the row copy, which omits those whose values have no fixed size. */
+    public List<Integer> getCopiedColumnIds() {
+        return copiedColumnIds;
+    }
+
+    /** Takes over {@code newCopy}. Unless that is null, the caller holds a reference to this file. */
+    public synchronized void replaceRowCopy(@Nullable RowCopy newCopy, List<Integer> columnIds) {
+        RowCopy oldCopy = rowCopy;
+        rowCopy = newCopy;
+        copiedColumnIds = columnIds;
+        if (oldCopy != null) {
+            oldCopy.close();
+        }
+    }
+
+    public @Nullable RecordLayout tryCreateRecordLayout(List<Integer> columnIds) {
+        return RecordLayout.tryCreate(file, pool, columnIds);
+    }
+
+    /** Returns the highest {@link DataFile#computeDiskReadFactor} of {@code columnIds}. */
+    public double computeDiskReadFactor(Set<Integer> columnIds) {
+        double factor = 0;
+        for (int columnId : columnIds) {
+            factor = Math.max(factor, file.computeDiskReadFactor(columnId));
+        }
+        return factor;
+    }
+
     public RowIdMap getRowIds() {
         return rowIds;
     }
@@ -178,6 +214,7 @@ public final class FileData extends RowData implements VerifiedCopy {
 
     @Override
     protected void freeResources() {
+        replaceRowCopy(null, List.of());
         file.releaseBuffers();
         rowIds.releasePages();
         addresses.clearTables();

@@ -1,19 +1,31 @@
 package io.livemirror.storage.snapshot;
 
+import io.livemirror.core.io.IoClass;
+import io.livemirror.core.io.ReadBatch;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.TableHistory;
 import io.livemirror.storage.history.HistorySnapshot;
 import io.livemirror.storage.rowgroup.Bitmaps;
+import io.livemirror.storage.rowgroup.FileData;
+import io.livemirror.storage.rowgroup.RowCopy;
 import io.livemirror.storage.rowgroup.RowGroup;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A table's version at a pin. {@code currentVersion} supplies the rows that are newer than it. */
 final class PinnedHistory implements TableHistory {
+    /** Another query may load its rows after this many reads. */
+    private static final int MAX_LOCKED_READ_COUNT = 512;
+
     private final Pin pin;
     private final TableVersion table;
     private final Supplier<@Nullable TableVersion> currentVersion;
@@ -135,11 +147,76 @@ final class PinnedHistory implements TableHistory {
             if (group == null || reader == null) {
                 return 0;
             }
-            int limit = Arrays.binarySearch(rowIds, position, rowIds.length, group.getEndRowId());
-            int[] rowIndexes = new int[(limit < 0 ? -limit - 1 : limit) - position];
-            int count = group.getRowIds().findRowIndexes(rowIds, position, rowIndexes);
-            return count == 0 || visitor.visitRows(reader, Arrays.copyOf(rowIndexes, count)) ? count : -1;
+            int[] rowIndexes = findRowIndexes(group, rowIds, position);
+            if (rowIndexes.length == 0) {
+                return 0;
+            }
+            RowCopy copy = findRowCopy(group);
+            return visitor.visitRows(copy == null ? reader : copy.overlayRows(reader, rowIndexes), rowIndexes)
+                    ? rowIndexes.length
+                    : -1;
         }
+    }
+
+    /** Returns the indexes of the rows from {@code position}, until {@code group} lacks one. */
+    private static int[] findRowIndexes(RowGroup group, long[] rowIds, int position) {
+        int[] rowIndexes = new int[findGroupEnd(group, rowIds, position) - position];
+        int count = group.getRowIds().findRowIndexes(rowIds, position, rowIndexes);
+        return count == rowIndexes.length ? rowIndexes : Arrays.copyOf(rowIndexes, count);
+    }
+
+    private static int findGroupEnd(RowGroup group, long[] rowIds, int position) {
+        int index = Arrays.binarySearch(rowIds, position, rowIds.length, group.getEndRowId());
+        return index < 0 ? -index - 1 : index;
+    }
+
+    private static @Nullable RowCopy findRowCopy(RowGroup group) {
+        return group.getData() instanceof FileData file ? file.findRowCopy() : null;
+    }
+
+    @Override
+    public void requestRowCopies(List<Integer> columnIds) {
+        table.changes().getRowCopyDemand().requestColumns(columnIds);
+    }
+
+    @Override
+    public boolean hasRowCopies() {
+        return table.changes().getRowCopyDemand().hasCopies();
+    }
+
+    @Override
+    public void prefetchRows(long[] ascendingRowIds) {
+        Queue<Consumer<ReadBatch>> requests = pin.readFiles(() -> listRowRequests(ascendingRowIds));
+        Lock lock = table.changes().getRowCopyDemand().loadLock;
+        while (!requests.isEmpty()) {
+            ThreadBudget.checkCancellation();
+            IoClass.runBlocking(() -> {
+                ReadBatch batch = new ReadBatch();
+                lock.lock();
+                try {
+                    while (!requests.isEmpty() && batch.getReadCount() < MAX_LOCKED_READ_COUNT) {
+                        requests.remove().accept(batch);
+                    }
+                    batch.runReads();
+                } finally {
+                    lock.unlock();
+                }
+            });
+        }
+    }
+
+    private Queue<Consumer<ReadBatch>> listRowRequests(long[] rowIds) {
+        Queue<Consumer<ReadBatch>> requests = new ArrayDeque<>();
+        for (int position = 0; position < rowIds.length; ) {
+            RowGroup group = table.groups().findGroup(rowIds[position]);
+            RowCopy copy = group == null ? null : findRowCopy(group);
+            if (group != null && copy != null) {
+                int[] rowIndexes = findRowIndexes(group, rowIds, position);
+                requests.add(batch -> copy.requestRows(rowIndexes, batch));
+            }
+            position = Math.max(position + 1, group == null ? 0 : findGroupEnd(group, rowIds, position));
+        }
+        return requests;
     }
 
     @Override

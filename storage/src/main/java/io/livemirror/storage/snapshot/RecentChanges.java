@@ -3,6 +3,7 @@ package io.livemirror.storage.snapshot;
 import io.livemirror.storage.history.DeletionLog;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowReader;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class RecentChanges {
     private static final AtomicLong NEXT_ID = new AtomicLong(1);
     private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+    /** A scan of a table that is not in memory takes far longer, and so does the wait behind other scans. */
+    private static final long COLD_DELETION_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private static final int MAX_REPLACED_GROUP_COUNT = 256;
 
     private final long id = NEXT_ID.getAndIncrement();
@@ -25,6 +30,7 @@ public final class RecentChanges {
     private final Map<Object, Request> requestsByOwner = new ConcurrentHashMap<>();
     private final List<ReplacedGroup> replacedGroups = new CopyOnWriteArrayList<>();
 
+    private final RowCopyDemand rowCopyDemand = new RowCopyDemand();
     private long minRetainedTimestamp = Long.MIN_VALUE;
 
     private static final class Request {
@@ -48,6 +54,10 @@ public final class RecentChanges {
 
     public DeletionLog getDeletions() {
         return deletions;
+    }
+
+    public RowCopyDemand getRowCopyDemand() {
+        return rowCopyDemand;
     }
 
     void requestRetention(Object owner, long timestamp) {
@@ -83,17 +93,29 @@ public final class RecentChanges {
         return !replacedGroups.isEmpty();
     }
 
-    /** Frees the row groups that no request of the last seconds needs. A request counts from {@code minTimestamp} at most. */
-    public void expireRequests(long nowNanos, long minTimestamp) {
+    /**
+     * Frees the row groups that no request of the last seconds needs. A request keeps deletions from {@code minTimestamp}
+     * at most, and row groups from {@code minGroupTimestamp}.
+     */
+    public void expireRequests(long nowNanos, long minTimestamp, long minGroupTimestamp) {
         minRetainedTimestamp = minTimestamp;
-        requestsByOwner.forEach((owner, request) -> {
+        long deletionRetentionNanos = rowCopyDemand.hasCopies() ? COLD_DELETION_RETENTION_NANOS : RETENTION_NANOS;
+        long groupTimestamp = Long.MAX_VALUE;
+        Map<Object, Request> expiredRequests = new HashMap<>();
+        for (Map.Entry<Object, Request> entry : requestsByOwner.entrySet()) {
+            Request request = entry.getValue();
             if (request.startNanos == null) {
                 request.startNanos = nowNanos;
-            } else if (nowNanos - request.startNanos > RETENTION_NANOS) {
-                requestsByOwner.remove(owner, request);
             }
-        });
-        freeGroups(getRetainedTimestamp());
+            long ageNanos = nowNanos - request.startNanos;
+            if (ageNanos <= RETENTION_NANOS) {
+                groupTimestamp = Math.min(groupTimestamp, request.timestamp);
+            } else if (ageNanos > deletionRetentionNanos) {
+                expiredRequests.put(entry.getKey(), request);
+            }
+        }
+        expiredRequests.forEach(requestsByOwner::remove);
+        freeGroups(Math.max(groupTimestamp, minGroupTimestamp));
     }
 
     public void cancelRequests() {

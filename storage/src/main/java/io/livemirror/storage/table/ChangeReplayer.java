@@ -70,6 +70,9 @@ final class ChangeReplayer {
                 progress.changeIndex = replay.applyOrSkipSlice(progress.changeIndex);
             }
         }
+        if (progress.isComplete()) {
+            progress.table.setPrefetchedRows(null);
+        }
         if (replay.anomalyCount > 0) {
             anomalyCount.addAndGet(replay.anomalyCount);
         }

@@ -75,6 +75,10 @@ final class RowLocator {
         int probeCount = probes.getProbeCount();
         Arrays.fill(groups, 0, probeCount, null);
         int missedCount = collectRecentCandidates(table.getRecentKeys(), probes);
+        PrefetchedRows prefetched = table.getPrefetchedRows();
+        if (prefetched != null) {
+            missedCount = collectPrefetchedCandidates(prefetched, version, probes, missedCount);
+        }
         runProber.findEntries(version.runs(), probes.getCodes(), missedProbeIndexes, missedCount, candidates);
         if (resolveCandidates(version, probes)) {
             table.recordReplayedColumns(version.keyCoder().getColumns());
@@ -105,6 +109,22 @@ final class RowLocator {
             }
         }
         return missedCount;
+    }
+
+    /** Treats a prefetched row like one of the hash table. Returns how many of the {@code missedCount} probes remain. */
+    private int collectPrefetchedCandidates(
+            PrefetchedRows prefetched, TableVersion version, KeyProbes probes, int missedCount) {
+        int remainingCount = 0;
+        for (int index = 0; index < missedCount; index++) {
+            int probeIndex = missedProbeIndexes[index];
+            recentRowIds[probeIndex] = prefetched.findLiveRowId(version, probes.getCodes()[probeIndex]);
+            if (recentRowIds[probeIndex] == RecentKeyTable.NO_ROW) {
+                missedProbeIndexes[remainingCount++] = probeIndex;
+            } else {
+                candidates.addPair(probeIndex, recentRowIds[probeIndex]);
+            }
+        }
+        return remainingCount;
     }
 
     /** Searches the runs for the keys whose matches in the hash table all belonged to other keys. */

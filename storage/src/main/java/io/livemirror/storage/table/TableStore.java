@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One table of one source. The replay thread changes it, and publishes each change of structure as a new version. */
 public final class TableStore {
@@ -38,6 +39,7 @@ public final class TableStore {
     private final int id;
     private final Map<Integer, SymbolTable> symbolsByColumnId = new ConcurrentHashMap<>();
     private volatile List<ColumnSchema> replayedColumns = List.of();
+    private @Nullable PrefetchedRows prefetchedRows;
     private final InsertionTimeline timeline = new InsertionTimeline();
     private final RecentKeyTable recentKeys;
     private final TableCounters counters = new TableCounters();
@@ -73,6 +75,15 @@ public final class TableStore {
     /** Returns the columns whose stored values replay has needed: none, a hashed key, or all. Thread-safe. */
     public List<ColumnSchema> getReplayedColumns() {
         return replayedColumns;
+    }
+
+    @Nullable
+    PrefetchedRows getPrefetchedRows() {
+        return prefetchedRows;
+    }
+
+    public void setPrefetchedRows(@Nullable PrefetchedRows rows) {
+        prefetchedRows = rows;
     }
 
     void recordReplayedColumns(List<ColumnSchema> columns) {

@@ -74,6 +74,11 @@ record PassCriteria(TimeWindow window, Report report) {
         report.putFigure("analyst_p50_ms", analystLatency.getPercentile(50));
         report.putFigure("analyst_p99_ms", analystLatency.getPercentile(99));
         report.putFigure(
+                "analyst_answer_count",
+                window.selectObservations(observations, QueryRole.ANALYST).stream()
+                        .filter(query -> query.answer() != null)
+                        .count());
+        report.putFigure(
                 "refusal_count",
                 measured.stream().filter(Observation::wasRefused).count());
         report.putFigure(

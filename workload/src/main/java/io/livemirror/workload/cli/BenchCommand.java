@@ -49,6 +49,12 @@ public final class BenchCommand extends MeasurementCommand {
     @Nullable
     Integer clientCount;
 
+    @Option(
+            names = "--analyst-rate",
+            paramLabel = "N",
+            description = "The analysts' scans per second, for a cluster whose disks cannot supply 2.")
+    double analystRate = QueryMix.DEFAULT.analystRate();
+
     @Option(names = "--no-queries", description = "Runs only the lag probes.")
     boolean omitsQueries;
 
@@ -89,6 +95,9 @@ public final class BenchCommand extends MeasurementCommand {
     Report createReport() throws IOException, SQLException, InterruptedException {
         long rate = workloadOptions.rate;
         WorkloadOptions.checkOption(rate > 0, "--rate is " + rate + ", expected a positive value");
+        WorkloadOptions.checkOption(
+                analystRate >= 0.001 && analystRate <= 1000,
+                "--analyst-rate is " + analystRate + ", expected 0.001 to 1000");
         WorkloadOptions.checkOption(durations.duration.toSeconds() >= 5, "--duration must be at least 5s");
         WorkloadOptions.checkOption(
                 clientCount == null || clientCount > 0, "--clients is " + clientCount + ", expected a positive value");
@@ -128,7 +137,7 @@ public final class BenchCommand extends MeasurementCommand {
     private BenchmarkSettings createSettings(Workload workload, boolean isLocal) {
         QueryMix queryMix = omitsQueries || scenario == Scenario.SCAN_COMPARISON
                 ? QueryMix.PROBES_ONLY
-                : QueryMix.DEFAULT.withAggregateCache(!omitsCache);
+                : QueryMix.DEFAULT.withAggregateCache(!omitsCache).withAnalystRate(analystRate);
         boolean hasMemoryLimit = isLocal || clusterOptions.memory != null;
         long memoryLimitBytes = hasMemoryLimit
                 ? NodeConfig.parseMemory(clusterOptions.getMemory(getMaxDefaultGibibytes()))

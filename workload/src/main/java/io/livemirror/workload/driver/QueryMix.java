@@ -15,4 +15,8 @@ public record QueryMix(
     public QueryMix withAggregateCache(boolean isEnabled) {
         return new QueryMix(probeCount, dashboardCount, analystCount, analystRate, isEnabled);
     }
+
+    public QueryMix withAnalystRate(double scansPerSecond) {
+        return new QueryMix(probeCount, dashboardCount, analystCount, scansPerSecond, usesAggregateCache);
+    }
 }

@@ -16,10 +16,14 @@ import java.util.stream.Collectors;
 /**
  * The selected rows with the highest values in one column. Its invariant is that no row is misordered or repeated.
  *
- * @param columns starts with a unique integer that breaks ties, and ends with the numeric or timestamp that orders the rows
+ * @param columns starts with a unique id that breaks ties, and ends with the numeric or timestamp that orders the rows
  */
 record TopRowsQuery(Selection selection, List<Column> columns) implements WorkloadQuery {
     private static final int LIMIT = 100;
+
+    /** The order of the texts of uuids, and of integers that are not negative. */
+    private static final Comparator<String> ID_ORDER =
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
     @Override
     public String formatSql() {
@@ -37,7 +41,7 @@ record TopRowsQuery(Selection selection, List<Column> columns) implements Worklo
     public long[] computeTotals(List<List<String>> rows) {
         Comparator<List<String>> order = Comparator.<List<String>, BigDecimal>comparing(
                         row -> parseSortValue(row.getLast()).negate())
-                .thenComparingLong(row -> Long.parseLong(row.getFirst()));
+                .thenComparing(List::getFirst, ID_ORDER);
         return new long[] {WorkloadQuery.countMisorderedRows(rows, order, LIMIT)};
     }
 
@@ -61,8 +65,8 @@ record TopRowsQuery(Selection selection, List<Column> columns) implements Worklo
     public Evaluation createEvaluation(long nowMicros) {
         int sortIndex = columns.getLast().index();
         int idIndex = columns.getFirst().index();
-        Comparator<long[]> rowOrder =
-                Comparator.<long[]>comparingLong(row -> -row[sortIndex]).thenComparingLong(row -> row[idIndex]);
+        Comparator<long[]> rowOrder = Comparator.<long[]>comparingLong(row -> -row[sortIndex])
+                .thenComparing(row -> WorkloadQuery.formatValue(columns.getFirst(), row[idIndex]), ID_ORDER);
         Queue<long[]> candidates = new ConcurrentLinkedQueue<>();
         return new Evaluation() {
             @Override

@@ -91,7 +91,10 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         transport.assignChannel(Channel.CONTROL, loop.getPoller());
         writeExecutor = createPool("log-write-", 1, onFailure);
         writeExecutor.execute(TimeSlice.FORWARDING::applyToCurrentThread);
-        readExecutor = createPool("log-read-", LOG_READ_THREAD_COUNT, onFailure);
+        ThreadFactory readThreads = createThreadFactory("log-read-", onFailure);
+        // Replay waits for the prefetch of its keys, which these threads run too.
+        readExecutor = Executors.newFixedThreadPool(
+                LOG_READ_THREAD_COUNT, worker -> readThreads.newThread(TimeSlice.PROCESSING.wrapThreadBody(worker)));
         restoreExecutor = createLowPriorityPool(
                 "restore-", Math.max(MIN_RESTORE_THREAD_COUNT, options.replayThreadCount()), onFailure);
         catchUpExecutor = createLowPriorityPool("catch-up-", options.replayThreadCount(), onFailure);

@@ -1,0 +1,84 @@
+package io.livemirror.core.io;
+
+import io.livemirror.core.libc.AsynchronousReads;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Disk reads that are in flight together and bypass the page cache, which takes a quarter of the CPU time of buffered reads; see
+ * journal/direct-reads.md. A read that fails is skipped. Its caller then repeats it with {@link ReadableFile#readBytes},
+ * which repairs or reports the failure. For one thread.
+ */
+public final class ReadBatch {
+    public static final int MAX_READ_BYTES = IoScheduler.DISK_REQUEST_BYTES;
+
+    private final List<LocalRange> ranges = new ArrayList<>();
+    private final List<Consumer<MemorySegment>> consumers = new ArrayList<>();
+    private @Nullable DirectReader reader;
+    private @Nullable MemorySegment[] contents = {};
+
+    /** Adds a read of up to {@link #MAX_READ_BYTES}. The unverified bytes that {@code consumer} receives are valid only during its call. */
+    public void addRead(LocalRange range, Consumer<MemorySegment> consumer) {
+        ranges.add(range);
+        consumers.add(consumer);
+    }
+
+    public int getReadCount() {
+        return ranges.size();
+    }
+
+    /** Completes the added reads. A query calls it within {@link IoClass#runBlocking}. */
+    public void runReads() {
+        try {
+            for (int start = 0; start < ranges.size(); ) {
+                int end = findRoundEnd(start);
+                runRound(ranges.subList(start, end), consumers.subList(start, end));
+                start = end;
+            }
+        } finally {
+            ranges.clear();
+            consumers.clear();
+        }
+    }
+
+    private int findRoundEnd(int start) {
+        long byteCount = ranges.get(start).getAlignedByteCount();
+        int end = start + 1;
+        for (; end < Math.min(ranges.size(), start + AsynchronousReads.MAX_READ_COUNT); end++) {
+            byteCount += ranges.get(end).getAlignedByteCount();
+            if (byteCount > DirectReader.BUFFER_BYTES) {
+                break;
+            }
+        }
+        return end;
+    }
+
+    private void runRound(List<LocalRange> round, List<Consumer<MemorySegment>> roundConsumers) {
+        long byteCount = 0;
+        for (LocalRange range : round) {
+            byteCount += range.end() - range.start();
+        }
+        boolean isLookup = byteCount <= (long) round.size() * IoScheduler.MAX_LOOKUP_BYTES;
+        try {
+            // A thread that waits for its turn holds no buffer.
+            (isLookup ? IoScheduler.DISK_LOOKUPS : IoScheduler.DISK_READS).runRequest(byteCount, () -> {
+                reader = DirectReader.borrowReader();
+                contents = reader.readRanges(round);
+            });
+            for (int index = 0; index < contents.length; index++) {
+                MemorySegment content = contents[index];
+                if (content != null) {
+                    roundConsumers.get(index).accept(content);
+                }
+            }
+        } finally {
+            if (reader != null) {
+                reader.close();
+                reader = null;
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.livemirror.storage.maintenance;
+
+import io.livemirror.core.io.DiskSpace;
+import io.livemirror.storage.rowgroup.FileData;
+import io.livemirror.storage.rowgroup.RowCopy;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.RowCopyDemand;
+import io.livemirror.storage.snapshot.RowGroupList;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.TableStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the files of one table that get a {@link RowCopy}. None does until a column that cached aggregates read has come from
+ * the disk repeatedly, which shows that memory does not keep it. Then each file does that has read such a column from the disk.
+ */
+final class RowCopyPlanner {
+    private static final int MAX_VISITED_GROUP_COUNT = 256;
+
+    /** A step of a table without copies only samples its files. */
+    private static final int SAMPLED_GROUP_COUNT = 8;
+
+    private static final int MAX_TASK_ROW_COUNT = 1 << 22;
+    private static final double MIN_REPEATED_READ_FACTOR = 2;
+
+    private final SourceContext source;
+    private final TableStore table;
+    private int cursor;
+
+    /** How many row groups in a row have been visited while no column was in demand. */
+    private int unneededGroupCount;
+
+    RowCopyPlanner(SourceContext source, TableStore table) {
+        this.source = source;
+        this.table = table;
+    }
+
+    /** Visits the next files, frees what has expired in them, and returns the task that copies those that need it, or null. */
+    @Nullable
+    Task planNextCopies(long nowNanos) {
+        RowCopyDemand demand = table.getVersion().changes().getRowCopyDemand();
+        Set<Integer> columnIds = demand.updateColumnIds(nowNanos);
+        if (columnIds.isEmpty() && !demand.hasCopies()) {
+            return null;
+        }
+        RowGroupList groups = table.getVersion().groups();
+        int count = Math.min(groups.getSize(), demand.hasCopies() ? MAX_VISITED_GROUP_COUNT : SAMPLED_GROUP_COUNT);
+        DiskSpace diskSpace = source.objects().getSpillSpace();
+        if (demand.hasCopies()) {
+            diskSpace.refreshFreeBytes();
+        }
+        boolean discardsCopies = columnIds.isEmpty() || !diskSpace.hasRoomFor(DiskSpace.Use.PINS);
+        List<RowGroup> selected = new ArrayList<>();
+        long rowCount = 0;
+        for (int visitedCount = 0; visitedCount < count; visitedCount++) {
+            cursor = (cursor + 1) % groups.getSize();
+            RowGroup group = groups.getGroup(cursor);
+            if (group.getData() instanceof FileData file) {
+                expireCopy(file, discardsCopies, nowNanos);
+                if (rowCount < MAX_TASK_ROW_COUNT && needsCopy(group, file, columnIds, demand)) {
+                    demand.setHasCopies(true);
+                    selected.add(group);
+                    rowCount += file.getRowCount();
+                }
+            }
+        }
+        unneededGroupCount = columnIds.isEmpty() ? unneededGroupCount + count : 0;
+        if (unneededGroupCount > 2 * groups.getSize()) {
+            demand.setHasCopies(false);
+        }
+        return selected.isEmpty() || !diskSpace.hasRoomFor(DiskSpace.Use.TEMPORARY_FILES)
+                ? null
+                : new RowCopyTask(source, selected, List.copyOf(columnIds));
+    }
+
+    private static void expireCopy(FileData file, boolean discardsCopy, long nowNanos) {
+        RowCopy copy = file.findRowCopy();
+        if (copy != null && (discardsCopy || copy.isDamaged())) {
+            file.replaceRowCopy(null, List.of());
+        } else if (copy != null) {
+            copy.expireRecords(nowNanos);
+        }
+    }
+
+    private static boolean needsCopy(RowGroup group, FileData file, Set<Integer> columnIds, RowCopyDemand demand) {
+        if (group.isReserved()
+                || group.getLiveRowCount() == group.getStoredRowCount()
+                || file.getCopiedColumnIds().containsAll(columnIds)) {
+            return false;
+        }
+        double readFactor = file.computeDiskReadFactor(columnIds);
+        return demand.hasCopies() ? readFactor > 0 : readFactor >= MIN_REPEATED_READ_FACTOR;
+    }
+}
