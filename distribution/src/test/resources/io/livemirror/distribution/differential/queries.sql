@@ -260,3 +260,6 @@ SELECT id FROM a WHERE x > (SELECT avg(l.x) FROM large l WHERE l.id < a.id AND l
 SELECT id, r FROM (SELECT id, rank() OVER (PARTITION BY x ORDER BY y DESC) r FROM large) t WHERE r <= 2
 SELECT id, r FROM (SELECT id, row_number() OVER (PARTITION BY k ORDER BY 'common prefix' || y NULLS FIRST, id) r FROM large) t WHERE r < 3
 SELECT id FROM (SELECT id, row_number() OVER (ORDER BY (y - 3) / 2.0, id) r FROM large) t WHERE r = 4
+SELECT ((ARRAY['{"k": 1}'::jsonb])[id])['k'] FROM a
+SELECT (('{{1,2},{3,4}}'::integer[])[id])[2] FROM a
+SELECT least('x', ARRAY[id], ARRAY[now()]) FROM a

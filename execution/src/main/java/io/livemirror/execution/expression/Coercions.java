@@ -84,6 +84,11 @@ public final class Coercions {
 
     /** Returns the type of a CASE, UNION or similar construct. It has modifiers only if all inputs have the same. */
     public static DataType findCommonType(String clause, List<DataType> types) {
+        return findCommonType(clause, types, List.of());
+    }
+
+    /** The same, but like PostgreSQL it reports an invalid literal among {@code operands} before a later type that cannot be converted. */
+    static DataType findCommonType(String clause, List<DataType> types, List<Expression> operands) {
         DataType common = selectCommonType(types);
         for (DataType type : types) {
             if (type.kind() != TypeKind.UNKNOWN && !type.equals(common)) {
@@ -99,6 +104,7 @@ public final class Coercions {
         }
         for (DataType type : types) {
             if (!canCoerceImplicitly(type, common)) {
+                operands.stream().limit(types.indexOf(type)).forEach(operand -> coerceImplicitly(operand, common));
                 throw new LivemirrorException(
                         SqlState.CANNOT_COERCE,
                         clause + " could not convert type "

@@ -96,7 +96,8 @@ public final class ExpressionResolver {
 
     public static Expression resolveFunction(String name, List<Expression> arguments) {
         if (name.equals("coalesce") || name.equals("greatest") || name.equals("least")) {
-            DataType type = Coercions.findCommonType(name.toUpperCase(Locale.ROOT), CallResolver.getTypes(arguments));
+            DataType type = Coercions.findCommonType(
+                    name.toUpperCase(Locale.ROOT), CallResolver.getTypes(arguments), arguments);
             if (!name.equals("coalesce")) {
                 type.refuseIfOpaque("function " + name);
             }

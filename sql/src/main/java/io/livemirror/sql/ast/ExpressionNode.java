@@ -88,7 +88,9 @@ public sealed interface ExpressionNode {
 
     record Row(List<ExpressionNode> fields, int position) implements ExpressionNode {}
 
-    record Subscript(ExpressionNode operand, ExpressionNode index, int position) implements ExpressionNode {}
+    /** {@code followsSubscript} distinguishes {@code a[1][2]}, an element of two dimensions, from {@code (a[1])[2]}. */
+    record Subscript(ExpressionNode operand, ExpressionNode index, boolean followsSubscript, int position)
+            implements ExpressionNode {}
 
     record Slice(
             ExpressionNode operand,

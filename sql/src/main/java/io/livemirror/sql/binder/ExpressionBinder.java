@@ -268,7 +268,8 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     private Expression bindSubscripts(Subscript last) {
         List<ExpressionNode> indexNodes = new ArrayList<>();
         ExpressionNode operand = last;
-        while (operand instanceof Subscript subscript) {
+        for (boolean isInChain = true; isInChain && operand instanceof Subscript subscript; ) {
+            isInChain = subscript.followsSubscript();
             indexNodes.addFirst(subscript.index());
             operand = subscript.operand();
         }

@@ -51,12 +51,12 @@ final class PrimaryParser {
     ExpressionNode parsePostfix() {
         boolean isParenthesized = tokens.isAt("(");
         ExpressionNode operand = parsePrimary();
-        while (true) {
+        for (boolean isPrimary = true; ; isPrimary = false) {
             int position = tokens.getPosition();
             if (tokens.accept("::")) {
                 operand = new Cast(operand, types.parseType(), position);
             } else if (tokens.accept("[")) {
-                operand = parseSubscript(operand, position);
+                operand = parseSubscript(operand, !isPrimary && operand instanceof Subscript, position);
             } else if (isParenthesized && tokens.accept(".")) {
                 operand = new FieldSelection(operand, tokens.accept("*") ? null : tokens.readLabel(), position);
             } else {
@@ -66,15 +66,15 @@ final class PrimaryParser {
         }
     }
 
-    private ExpressionNode parseSubscript(ExpressionNode operand, int position) {
+    private ExpressionNode parseSubscript(ExpressionNode operand, boolean followsSubscript, int position) {
         ExpressionNode lower = tokens.isAt(":") ? null : expressions.parseExpression();
         if (lower != null && tokens.accept("]")) {
-            return new Subscript(operand, lower, position);
+            return new Subscript(operand, lower, followsSubscript, position);
         }
         tokens.expect(":");
         ExpressionNode upper = tokens.isAt("]") ? null : expressions.parseExpression();
         tokens.expect("]");
-        if (operand instanceof Subscript || tokens.isAt("[")) {
+        if (followsSubscript || tokens.isAt("[")) {
             throw tokens.createUnsupported("a slice of several dimensions");
         }
         return new Slice(operand, lower, upper, position);
