@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ public final class SymbolTable {
 
     static final int ESCAPE = 255;
     static final int LENGTH_SHIFT = 56;
+    private static final long BYTES_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
+    private static final long INTS_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
+    private static final long LONGS_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
     /** The files of a table mostly have equal symbols. Sharing them keeps them in the processor's cache. */
     private static final Map<SymbolTable, WeakReference<SymbolTable>> SHARED_TABLES = new WeakHashMap<>();
@@ -32,6 +36,9 @@ public final class SymbolTable {
     SymbolTable(long[] symbols, int expectedPercent) {
         this.symbols = Arrays.copyOf(symbols, ESCAPE);
         this.expectedPercent = expectedPercent;
+        for (long symbol : this.symbols) {
+            Objects.checkIndex(symbol >>> LENGTH_SHIFT, MAX_SYMBOL_LENGTH + 1);
+        }
     }
 
     public static SymbolTable readFrom(ByteBuffer buffer) {
@@ -87,24 +94,51 @@ public final class SymbolTable {
 
     /** Like {@link #decodeValue} for {@code codeCount} codes of consecutive values. It stores where each code's bytes start in {@code positions}. */
     int decodeValues(byte[] codes, int codeCount, byte[] target, int start, int[] positions) {
+        Objects.checkFromIndexSize(start, (long) codeCount * MAX_SYMBOL_LENGTH + 1, target.length);
+        Objects.checkIndex(codeCount, positions.length);
         long[] table = symbols;
         int position = start;
-        int literalIndex = -1;
-        for (int index = 0; index < codeCount; index++) {
-            int code = codes[index] & 0xFF;
-            positions[index] = position;
-            if (index == literalIndex) {
-                target[position++] = (byte) code;
-            } else if (code < table.length) {
-                long symbol = table[code];
-                ByteArrays.putLong(target, position, symbol);
-                position += (int) (symbol >>> LENGTH_SHIFT);
-            } else {
-                literalIndex = index + 1;
+        int index = 0;
+        while (index < codeCount) {
+            for (; index + Long.BYTES <= codeCount; index += Long.BYTES) {
+                long word = ByteArrays.getLong(codes, index);
+                if (((~word - ByteArrays.LOW_BITS) & word & ByteArrays.HIGH_BITS) != 0) {
+                    break;
+                }
+                position = decodeFourSymbols(table, word, target, position, positions, index);
+                position = decodeFourSymbols(
+                        table, word >>> Integer.SIZE, target, position, positions, index + Integer.BYTES);
+            }
+            // The codes through the next escape, or the last ones.
+            for (int code = 0; code != ESCAPE && index < codeCount; index++) {
+                code = codes[index] & 0xFF;
+                if (code != ESCAPE) {
+                    position = decodeSymbol(table, code, target, position, positions, index);
+                } else {
+                    positions[index] = position;
+                    target[position++] = codes[++index];
+                }
             }
         }
         positions[codeCount] = position;
         return position;
+    }
+
+    private static int decodeFourSymbols(
+            long[] table, long codes, byte[] target, int start, int[] positions, long index) {
+        int position = decodeSymbol(table, codes, target, start, positions, index);
+        position = decodeSymbol(table, codes >>> 8, target, position, positions, index + 1);
+        position = decodeSymbol(table, codes >>> 16, target, position, positions, index + 2);
+        return decodeSymbol(table, codes >>> 24, target, position, positions, index + 3);
+    }
+
+    /** Decodes the lowest byte of {@code codes}, which is no escape. The caller has checked the bounds. */
+    private static int decodeSymbol(
+            long[] table, long codes, byte[] target, int position, int[] positions, long index) {
+        long symbol = UnsafeApi.getLong(table, LONGS_OFFSET + (codes & 0xFF) * Long.BYTES);
+        UnsafeApi.putLong(target, BYTES_OFFSET + position, symbol);
+        UnsafeApi.putInt(positions, INTS_OFFSET + index * Integer.BYTES, position);
+        return position + (int) (symbol >>> LENGTH_SHIFT);
     }
 
     @Override

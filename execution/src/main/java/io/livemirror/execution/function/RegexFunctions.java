@@ -5,6 +5,10 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Utf8;
 import io.livemirror.core.type.Values;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.function.regex.Regex;
 import io.livemirror.execution.function.regex.RegexMatch;
 import java.nio.charset.StandardCharsets;
@@ -147,10 +151,16 @@ final class RegexFunctions {
     }
 
     private static Kernel createTestKernel(Regex regex, boolean isNegated) {
-        return RowKernels.fromSliceFunction(
-                (data, start, length) -> regex.occursIn(data, start, length) != isNegated ? 1 : 0,
-                regex.getRequiredText(),
-                isNegated ? 1 : 0);
+        Kernel startFinder = RowKernels.fromSliceFunction(regex::findSearchStart, regex.getRequiredText(), -1);
+        return (arguments, rowCount) -> {
+            BytesVector texts = Vectors.toBytes(arguments[0], rowCount);
+            LongVector results = (LongVector) startFinder.apply(new ColumnVector[] {texts}, rowCount);
+            regex.testRows(texts, rowCount, results.values());
+            for (int row = 0; isNegated && row < rowCount; row++) {
+                results.values()[row] ^= 1;
+            }
+            return results;
+        };
     }
 
     private static Kernel createExtractKernel(Regex regex, int maxGroup, Kernel general) {

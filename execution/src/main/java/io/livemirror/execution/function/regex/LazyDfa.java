@@ -59,6 +59,7 @@ final class LazyDfa {
     private int[] table = {};
 
     private int startState;
+    private int generation;
     private long cachedBytes;
     private int matchCount;
 
@@ -73,13 +74,13 @@ final class LazyDfa {
 
     /** Returns the end of the shortest or longest match from {@code origin} that does not pass {@code limit}, or -1. */
     int findEnd(int origin, int limit, boolean prefersShortest) {
-        return scanText(origin, limit, prefersShortest, null);
+        return scanText(getStartState(), origin, limit, prefersShortest, null);
     }
 
     /** Returns the end of every match, as its distance from the lower of {@code origin} and {@code limit}. */
     BitSet findAllEnds(int origin, int limit) {
         BitSet ends = new BitSet();
-        scanText(origin, limit, false, ends);
+        scanText(getStartState(), origin, limit, false, ends);
         return ends;
     }
 
@@ -88,19 +89,81 @@ final class LazyDfa {
         return matchCount;
     }
 
-    private int scanText(int origin, int limit, boolean prefersShortest, @Nullable BitSet ends) {
-        if (Math.abs(limit - origin) >= MIN_CHECKED_LENGTH) {
-            ThreadBudget.checkCancellation();
-        }
+    int getStartState() {
         if (startState == 0) {
             startState = internState(getNfa().computeStartSet());
         }
+        return startState;
+    }
+
+    /** Returns whether {@code state} has no flags, so that {@link #advanceTogether} can start in it. */
+    boolean isPlain(int state) {
+        return table[state + FLAGS] == 0;
+    }
+
+    /** Returns how often all states have been discarded. */
+    int getGeneration() {
+        return generation;
+    }
+
+    /** Continues a forward search that has reached {@code position} of the input in {@code state}. */
+    boolean reachesMatch(int state, int position) {
+        return scanText(state, position, input.end, true, null) >= 0;
+    }
+
+    /**
+     * Advances four searches by {@code maxLength} bytes, or until one needs more than a lookup. Each lookup waits for the one
+     * before it in the same text, so four texts take little longer than one.
+     */
+    void advanceTogether(byte[] data, int[] states, int[] positions, int maxLength) {
+        int[] transitions = table;
+        int state0 = states[0];
+        int state1 = states[1];
+        int state2 = states[2];
+        int state3 = states[3];
+        int start0 = positions[0];
+        int start1 = positions[1];
+        int start2 = positions[2];
+        int start3 = positions[3];
+        int length = 0;
+        for (; length < maxLength; length++) {
+            int target0 = transitions[state0 + (data[start0 + length] & 0xFF)];
+            int target1 = transitions[state1 + (data[start1 + length] & 0xFF)];
+            int target2 = transitions[state2 + (data[start2 + length] & 0xFF)];
+            int target3 = transitions[state3 + (data[start3 + length] & 0xFF)];
+            if (target0 <= 0 || target1 <= 0 || target2 <= 0 || target3 <= 0) {
+                break;
+            }
+            state0 = target0;
+            state1 = target1;
+            state2 = target2;
+            state3 = target3;
+        }
+        states[0] = state0;
+        states[1] = state1;
+        states[2] = state2;
+        states[3] = state3;
+        positions[0] += length;
+        positions[1] += length;
+        positions[2] += length;
+        positions[3] += length;
+    }
+
+    boolean hasPlainTransition(int state, byte value) {
+        return table[state + (value & 0xFF)] > 0;
+    }
+
+    private int scanText(int firstState, int origin, int limit, boolean prefersShortest, @Nullable BitSet ends) {
+        if (Math.abs(limit - origin) >= MIN_CHECKED_LENGTH) {
+            ThreadBudget.checkCancellation();
+        }
+
         byte[] data = input.data;
         int boundary = isForward ? input.end : input.start;
         int base = Math.min(origin, limit);
         int readOffset = isForward ? 0 : -1;
         int step = readOffset | 1;
-        int state = startState;
+        int state = firstState;
         int position = origin;
         int lastEnd = -1;
         matchCount = 0;
@@ -227,6 +290,7 @@ final class LazyDfa {
         wideTransitions.clear();
         table = new int[0];
         startState = 0;
+        generation++;
         reserveBytes(-cachedBytes);
         return internState(set);
     }

@@ -3,6 +3,7 @@ package io.livemirror.execution.function.regex;
 import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Utf8;
+import io.livemirror.core.vector.BytesVector;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -65,12 +66,20 @@ public final class Regex {
     }
 
     public boolean occursIn(byte[] data, int start, int length) {
-        int literalStart = literal.search().findFirst(data, start, start + length);
-        if (literalStart < 0) {
-            return false;
-        }
+        int origin = findSearchStart(data, start, length);
         input.setText(data, start, length);
-        return occurrenceFinder.findEnd(literal.isPrefix() ? literalStart : start, input.end, true) >= 0;
+        return origin >= 0 && occurrenceFinder.findEnd(origin, input.end, true) >= 0;
+    }
+
+    /** Returns an index before which no match starts, or -1 if the text cannot have one. */
+    public int findSearchStart(byte[] data, int start, int length) {
+        int literalStart = literal.search().findFirst(data, start, start + length);
+        return literalStart < 0 || literal.isPrefix() ? literalStart : start;
+    }
+
+    /** Replaces each row's {@link #findSearchStart} in {@code results} with 1 if the row has a match, and otherwise with 0. */
+    public void testRows(BytesVector texts, int rowCount, long[] results) {
+        new InterleavedSearch(occurrenceFinder, input, texts, results).searchRows(rowCount);
     }
 
     /** Makes {@link #findNextMatch} search a text, from its 0-based code point {@code firstIndex}. */
