@@ -1,7 +1,5 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.operator.OperatorContext;
@@ -70,8 +68,8 @@ final class ExchangeInbox implements AutoCloseable {
     }
 
     @Nullable
-    Batch pollBatch(StreamQueue queue) {
-        Supplier<Batch> reader = queue.batchCount.get() == 0 ? null : pollReader(queue);
+    ByteBuffer pollBatch(StreamQueue queue) {
+        Supplier<ByteBuffer> reader = queue.batchCount.get() == 0 ? null : pollReader(queue);
         if (reader == null) {
             return null;
         }
@@ -87,7 +85,8 @@ final class ExchangeInbox implements AutoCloseable {
     void spillUnreservedBatches() {
         for (StreamQueue queue : queues.values()) {
             for (UnreservedBatch batch = pollUnreserved(queue); batch != null; batch = pollUnreserved(queue)) {
-                int batchIndex = getSpillFile().appendBatch(readUnreserved(batch));
+                int batchIndex =
+                        getSpillFile().appendBytes(readUnreserved(batch).array());
                 synchronized (this) {
                     queue.spilledIndexes.add(batchIndex);
                 }
@@ -102,7 +101,7 @@ final class ExchangeInbox implements AutoCloseable {
     }
 
     /** Removes a batch, and returns the work that needs no lock. */
-    private synchronized @Nullable Supplier<Batch> pollReader(StreamQueue queue) {
+    private synchronized @Nullable Supplier<ByteBuffer> pollReader(StreamQueue queue) {
         UnreservedBatch unreserved = pollUnreserved(queue);
         if (unreserved != null) {
             return () -> readUnreserved(unreserved);
@@ -110,10 +109,10 @@ final class ExchangeInbox implements AutoCloseable {
         ByteBuffer content = queue.reserved.poll();
         if (content != null) {
             reservation.tryResize(reservation.getReservedBytes() - content.capacity());
-            return () -> BatchCodec.decodeBatch(content);
+            return () -> content;
         }
         Integer batchIndex = queue.spilledIndexes.poll();
-        return batchIndex == null ? null : () -> getSpillFile().readBatch(batchIndex);
+        return batchIndex == null ? null : () -> ByteBuffer.wrap(getSpillFile().readBytes(batchIndex));
     }
 
     private synchronized @Nullable UnreservedBatch pollUnreserved(StreamQueue queue) {
@@ -122,9 +121,9 @@ final class ExchangeInbox implements AutoCloseable {
         return batch;
     }
 
-    private static Batch readUnreserved(UnreservedBatch batch) {
+    private static ByteBuffer readUnreserved(UnreservedBatch batch) {
         batch.acknowledger.run();
-        return BatchCodec.decodeBatch(batch.content);
+        return batch.content;
     }
 
     private synchronized SpillFile getSpillFile() {

@@ -5,7 +5,6 @@ import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.execution.exchange.ExchangePeers;
 import io.livemirror.execution.exchange.ExchangeStream;
 import io.livemirror.execution.executor.Fragment;
-import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Transport;
@@ -145,13 +144,13 @@ final class ExchangeSession implements ExchangePeers, AutoCloseable {
         }
 
         @Override
-        public void sendBatch(int nodeIndex, Batch batch) {
-            sendContent(getLink(nodeIds.get(nodeIndex)), BatchCodec.compressBatch(batch));
+        public void sendMessage(int nodeIndex, ByteBuffer message) {
+            sendContent(getLink(nodeIds.get(nodeIndex)), message);
         }
 
         @Override
         public void sendToAll(Batch batch) {
-            byte[] content = BatchCodec.compressBatch(batch);
+            ByteBuffer content = ByteBuffer.wrap(BatchCodec.compressBatch(batch));
             links.values().forEach(link -> sendContent(link, content));
         }
 
@@ -164,12 +163,8 @@ final class ExchangeSession implements ExchangePeers, AutoCloseable {
         }
 
         @Override
-        public boolean tryReceiveBatch(BatchSink sink) {
-            Batch batch = inbox.pollBatch(queue);
-            if (batch != null) {
-                sink.accept(batch);
-            }
-            return batch != null;
+        public @Nullable ByteBuffer pollMessage() {
+            return inbox.pollBatch(queue);
         }
 
         @Override
@@ -185,13 +180,13 @@ final class ExchangeSession implements ExchangePeers, AutoCloseable {
             return sentBytes.get();
         }
 
-        private void sendContent(ExchangeLink link, byte[] content) {
+        private void sendContent(ExchangeLink link, ByteBuffer content) {
             int batchNumber = sentBatchCount.getAndIncrement();
-            sentBytes.addAndGet(content.length);
-            for (int offset = 0; offset < content.length; offset += SLICE_BYTES) {
+            sentBytes.addAndGet(content.limit());
+            for (int offset = 0; offset < content.limit(); offset += SLICE_BYTES) {
                 waitForPeers(link::hasCredit, link::equals);
-                ByteBuffer slice = ByteBuffer.wrap(content, offset, Math.min(SLICE_BYTES, content.length - offset));
-                link.sendMessage(MessageType.EXCHANGE_DATA, slice, index, batchNumber, content.length);
+                ByteBuffer slice = content.slice(offset, Math.min(SLICE_BYTES, content.limit() - offset));
+                link.sendMessage(MessageType.EXCHANGE_DATA, slice, index, batchNumber, content.limit());
             }
         }
     }

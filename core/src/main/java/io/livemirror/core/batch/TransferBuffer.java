@@ -8,6 +8,7 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,26 @@ public final class TransferBuffer {
         return byteCount;
     }
 
-    public void appendAll(Batch batch) {
+    /** Appends {@code batch}, and returns the bytes that it takes here. */
+    public long appendAll(Batch batch) {
+        long byteCount = 0;
         for (int index = 0; index < columns.length; index++) {
             columns[index].appendAll(batch.columns()[index], batch.rowCount());
+            byteCount += columns[index].codeCount > 0
+                    ? (long) Long.BYTES * batch.rowCount()
+                    : Vectors.measureVector(batch.columns()[index], batch.rowCount());
         }
         rowCount += batch.rowCount();
+        return byteCount;
+    }
+
+    /** Makes room for {@code count} more rows like those so far. */
+    public void reserveRows(int count) {
+        for (Column column : columns) {
+            if (column.codeCount == 0) {
+                column.values.reserveSimilarRows(count);
+            }
+        }
     }
 
     /** Appends the rows of {@code batch} at {@code count} of {@code rowIndexes}, starting at {@code offset}. */

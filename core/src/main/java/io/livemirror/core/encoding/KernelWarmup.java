@@ -4,6 +4,7 @@ import static io.livemirror.core.encoding.EncodedColumn.BLOCK_ROW_COUNT;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.LongRange;
 import io.livemirror.core.vector.LongVector;
 import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
@@ -92,6 +93,7 @@ public final class KernelWarmup {
             // A count that varies also compiles the kernel's remainder loop.
             ArrayKernels.tagPresentValues(longs, nulls, random.nextInt(1, 256), longs);
             ArrayKernels.sumFourGroups(codes, longs, 256, 1, 0, longs);
+            longs[0] = LongRange.ofValues(longs, random.nextInt(128, 256)).maximum();
             packed.filterRange(1, packed.statistics().maximum() - 1, random.nextBoolean(), selection);
             if (packed.width() == 1) {
                 selection.getRowIndexes();

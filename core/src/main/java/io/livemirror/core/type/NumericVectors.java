@@ -27,6 +27,10 @@ public final class NumericVectors {
 
     private static final long NO_KEY = Long.MIN_VALUE;
     private static final long MAX_KEY_DIGITS = 1L << 56;
+    /** A key has this scale if its value is no integer and that scale can hold it. */
+    private static final int COMMON_KEY_SCALE = 6;
+    /** Modulo 2^64. */
+    private static final long INVERSE_OF_FIVE = 0xCCCCCCCCCCCCCCCDL;
 
     private NumericVectors() {}
 
@@ -93,14 +97,20 @@ public final class NumericVectors {
     }
 
     /**
-     * Returns longs that are equal exactly if the values are, at any scale: the digits without trailing zeros, below their
+     * Returns longs that are equal exactly if the values are, at any scale: the digits at one canonical scale, below that
      * scale. A value with too many digits for that gets the number, from 0 to 2^32, that {@code numbering} gives its key.
      */
     public static LongVector toEqualityKeys(ColumnVector vector, int rowCount, ToIntFunction<byte[]> numbering) {
         if (vector instanceof LongVector integers
                 && integers.scale() == 0
-                && areShortKeys(integers.values(), rowCount)) {
+                && hasShortKeys(integers.values(), rowCount, 1)) {
             return integers;
+        }
+        if (vector instanceof LongVector longs
+                && longs.scale() > 0
+                && longs.scale() <= COMMON_KEY_SCALE
+                && hasShortKeys(longs.values(), rowCount, Numeric.getPowerOfTen(COMMON_KEY_SCALE - longs.scale()))) {
+            return packShortKeys(longs, rowCount);
         }
         long[] keys = new long[rowCount];
         BytesVector bytes = vector instanceof LongVector ? null : Vectors.toBytes(vector, rowCount);
@@ -123,12 +133,35 @@ public final class NumericVectors {
         return new LongVector(keys, vector.nulls());
     }
 
-    private static boolean areShortKeys(long[] values, int count) {
+    /** Equals {@link #packKey} for each row, without a division or a branch. */
+    private static LongVector packShortKeys(LongVector vector, int rowCount) {
+        long[] values = vector.values();
+        int scale = vector.scale();
+        long factor = Numeric.getPowerOfTen(COMMON_KEY_SCALE - scale);
+        long maxQuotient = MAX_KEY_DIGITS / Numeric.getPowerOfTen(scale);
+        long inverse = 1;
+        for (int count = 0; count < scale; count++) {
+            inverse *= INVERSE_OF_FIVE;
+        }
+        long[] keys = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            // The product with a modular inverse is small only for a multiple of the divisor, and is then the quotient.
+            long quotient = (values[row] >> scale) * inverse;
+            long fractionMask =
+                    (-(values[row] & ((1L << scale) - 1)) | (maxQuotient + quotient) | (maxQuotient - quotient))
+                            >> (Long.SIZE - 1);
+            keys[row] = (quotient & ~fractionMask)
+                    | ((COMMON_KEY_SCALE * 2 * MAX_KEY_DIGITS + values[row] * factor) & fractionMask);
+        }
+        return new LongVector(keys, vector.nulls());
+    }
+
+    private static boolean hasShortKeys(long[] values, int count, long factor) {
         long magnitudes = 0;
         for (int index = 0; index < count; index++) {
             magnitudes |= values[index] ^ (values[index] >> (Long.SIZE - 1));
         }
-        return magnitudes < MAX_KEY_DIGITS / 2;
+        return magnitudes < MAX_KEY_DIGITS / 2 / factor;
     }
 
     private static long packKey(long unscaled, int scale) {
@@ -136,6 +169,13 @@ public final class NumericVectors {
         long keyScale = scale;
         for (; keyScale > 0 && digits % 10 == 0; keyScale--) {
             digits /= 10;
+        }
+        long factor = keyScale > 0 && keyScale < COMMON_KEY_SCALE
+                ? Numeric.getPowerOfTen(COMMON_KEY_SCALE - (int) keyScale)
+                : 1;
+        if (factor > 1 && digits > -MAX_KEY_DIGITS / factor && digits < MAX_KEY_DIGITS / factor) {
+            digits *= factor;
+            keyScale = COMMON_KEY_SCALE;
         }
         return digits > -MAX_KEY_DIGITS && digits < MAX_KEY_DIGITS ? keyScale * 2 * MAX_KEY_DIGITS + digits : NO_KEY;
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VectorBuilder {
     private static final int MIN_CAPACITY = 8;
+    private static final int MAX_EXPECTED_BYTES = 1 << 20;
     private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
 
     private final DataType type;
@@ -52,6 +53,12 @@ public final class VectorBuilder {
         long expectedLength = (long) dataLength * expectedRowCount / Math.max(1, rowCount);
         builder.reserveData(expectedLength + expectedLength / 16);
         return builder;
+    }
+
+    /** Makes room for {@code count} more values of the mean length so far, up to 1 MiB of them. */
+    public void reserveSimilarRows(int count) {
+        reserveRows(count);
+        reserveData(Math.min(MAX_EXPECTED_BYTES, (long) dataLength * count / Math.max(1, rowCount)));
     }
 
     public int getRowCount() {
@@ -198,7 +205,7 @@ public final class VectorBuilder {
             totalLength += length;
         }
         reserveData(totalLength);
-        Vectors.copyValues(source, lengths, rowCount, count, data, dataLength);
+        Vectors.copyValues(source, lengths, rowCount, count, data, dataLength, data.length);
         for (int rowIndex = rowCount; rowIndex < rowCount + count; rowIndex++) {
             starts[rowIndex] = dataLength;
             dataLength += lengths[rowIndex];

@@ -47,9 +47,8 @@ public final class BatchCodec {
         }
         @Nullable NarrowLongs[] narrowForms = new NarrowLongs[columns.length];
         for (int columnIndex = 0; compresses && columnIndex < columns.length; columnIndex++) {
-            NarrowLongs form = columns[columnIndex] instanceof LongVector longs
-                    ? NarrowLongs.tryCreate(longs.values(), rowCount)
-                    : null;
+            NarrowLongs form =
+                    columns[columnIndex] instanceof LongVector longs ? NarrowLongs.of(longs.values(), rowCount) : null;
             narrowForms[columnIndex] = form;
             length += form == null ? 0 : form.measureValues(rowCount) - (long) Long.BYTES * rowCount;
         }
@@ -149,7 +148,8 @@ public final class BatchCodec {
         }
         buffer.asIntBuffer().put(lengths, 0, rowCount);
         int start = buffer.arrayOffset() + buffer.position() + Integer.BYTES * rowCount;
-        buffer.position(Vectors.copyValues(bytes, lengths, 0, rowCount, buffer.array(), start) - buffer.arrayOffset());
+        buffer.position(Vectors.copyValues(bytes, lengths, 0, rowCount, buffer.array(), start, buffer.array().length)
+                - buffer.arrayOffset());
     }
 
     private static ColumnVector readColumn(ByteBuffer buffer, int rowCount) {
@@ -171,7 +171,7 @@ public final class BatchCodec {
             int scale = buffer.getInt();
             long[] values = new long[rowCount];
             if ((flags & NARROW_FLAG) != 0) {
-                NarrowLongs.readValues(buffer, values);
+                NarrowLongs.readValues(buffer, values, 0, rowCount);
             } else {
                 buffer.asLongBuffer().get(values);
                 buffer.position(buffer.position() + Long.BYTES * rowCount);

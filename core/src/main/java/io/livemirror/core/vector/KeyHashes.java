@@ -9,6 +9,7 @@ import java.util.Arrays;
  */
 public final class KeyHashes {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final long NODE_MULTIPLIER = 0xD6E8FEB86659FD93L;
     private static final long NULL_HASH = 0x6A09E667F3BCC909L;
 
     private KeyHashes() {}
@@ -17,6 +18,11 @@ public final class KeyHashes {
         long hash = (value ^ (value >>> 32)) * MULTIPLIER;
         hash = (hash ^ (hash >>> 32)) * MULTIPLIER;
         return hash ^ (hash >>> 32);
+    }
+
+    /** Returns the node of a row. Hash tables and partitions use the bits of the hash itself, so this depends on a mix of all of them. */
+    public static int findNodeIndex(long hash, int nodeCount) {
+        return (int) ((((hash * NODE_MULTIPLIER) >>> 32) * nodeCount) >>> 32);
     }
 
     public static long hashBytes(byte[] data, int start, int length) {
@@ -50,10 +56,12 @@ public final class KeyHashes {
         Arrays.fill(hashes, startRow, endRow, 0);
         for (ColumnVector key : keys) {
             boolean[] nulls = key.nulls();
-            if (key instanceof LongVector longs) {
+            if (key instanceof LongVector longs && nulls == null) {
+                addLongs(longs.values(), startRow, endRow, hashes);
+            } else if (key instanceof LongVector longs) {
                 long[] values = longs.values();
                 for (int row = startRow; row < endRow; row++) {
-                    hashes[row] = hashLong(hashes[row] + (nulls != null && nulls[row] ? NULL_HASH : values[row]));
+                    hashes[row] = hashLong(hashes[row] + (key.isNull(row) ? NULL_HASH : values[row]));
                 }
             } else if (key instanceof DictionaryVector coded && coded.dictionarySize() <= (endRow - startRow) / 2) {
                 long[] entryHashes = new long[coded.dictionarySize()];
@@ -73,6 +81,13 @@ public final class KeyHashes {
                     hashes[row] = hashes[row] * MULTIPLIER + hash;
                 }
             }
+        }
+    }
+
+    /** Replaces each hash with that of its sum with a value. The compiler vectorizes this loop. */
+    public static void addLongs(long[] values, int startRow, int endRow, long[] hashes) {
+        for (int row = startRow; row < endRow; row++) {
+            hashes[row] = hashLong(hashes[row] + values[row]);
         }
     }
 }

@@ -35,12 +35,18 @@ public final class Vectors {
     }
 
     /**
-     * Concatenates the first {@code count} values of {@code source} at {@code targetStart}, and returns their end. It may overwrite later bytes.
+     * Concatenates the first {@code count} values of {@code source} at {@code targetStart}, and returns their end. It may overwrite later bytes before {@code targetLimit}.
      *
      * @param lengths from {@code lengthOffset} on, the values' lengths, with 0 for a null
      */
     public static int copyValues(
-            BytesVector source, int[] lengths, int lengthOffset, int count, byte[] target, int targetStart) {
+            BytesVector source,
+            int[] lengths,
+            int lengthOffset,
+            int count,
+            byte[] target,
+            int targetStart,
+            int targetLimit) {
         // Adjacent values are copied together.
         byte[] data = source.data();
         int[] starts = source.starts();
@@ -50,7 +56,7 @@ public final class Vectors {
         for (int rowIndex = 0; rowIndex < count; rowIndex++) {
             int length = lengths[lengthOffset + rowIndex];
             if (length > 0 && starts[rowIndex] != runStart + runLength) {
-                if (position <= target.length - ByteArrays.COPY_PADDING) {
+                if (position <= targetLimit - ByteArrays.COPY_PADDING) {
                     ByteArrays.copyPadded(data, runStart, target, position, runLength);
                 } else {
                     System.arraycopy(data, runStart, target, position, runLength);

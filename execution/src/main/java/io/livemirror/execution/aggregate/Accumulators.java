@@ -109,8 +109,10 @@ public final class Accumulators {
             case BIT_AND -> new FoldAccumulator(resultType, (left, right) -> (Long) left & (Long) right);
             case BIT_OR -> new FoldAccumulator(resultType, (left, right) -> (Long) left | (Long) right);
             case BIT_XOR -> new FoldAccumulator(resultType, (left, right) -> (Long) left ^ (Long) right);
-            case HISTOGRAM_COUNT, HISTOGRAM_PERCENTILE_CONT, HISTOGRAM_PERCENTILE_DISC ->
-                new HistogramAccumulator(function);
+            case HISTOGRAM_COUNT -> new DistinctCountAccumulator();
+            case HISTOGRAM_PERCENTILE_CONT, HISTOGRAM_PERCENTILE_DISC ->
+                new PercentileAccumulator(
+                        call.argumentTypes().getFirst(), function == AggregateFunction.HISTOGRAM_PERCENTILE_CONT);
             case ANY_VALUE -> new AnyValueAccumulator(resultType);
             case APPROX_COUNT_DISTINCT ->
                 new SketchAccumulator(call.argumentTypes().getFirst());

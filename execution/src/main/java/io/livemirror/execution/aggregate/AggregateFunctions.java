@@ -9,6 +9,7 @@ import io.livemirror.execution.plan.AggregateCall;
 import io.livemirror.execution.plan.SortKey;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ public final class AggregateFunctions {
     public static boolean isAggregate(String name) {
         AggregateFunction function = AggregateFunction.findByName(name);
         return function != null && function.getFamily() != Family.HISTOGRAM;
+    }
+
+    /** Returns whether the state of one group grows with its distinct values. */
+    public static boolean hasLargeState(String name) {
+        return AggregateFunction.getByName(name).getFamily() == Family.HISTOGRAM;
     }
 
     /** Returns whether the function requires a WITHIN GROUP clause. */

@@ -3,8 +3,11 @@ package io.livemirror.execution.aggregate;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
+import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.PartitionedRows;
+import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.Aggregate.Step;
 import io.livemirror.execution.scan.PinnedSource;
@@ -29,6 +32,33 @@ public final class Aggregations {
                 node.step() == Step.PARTIAL,
                 context,
                 earlySinks);
+    }
+
+    /** Returns the output of a final or single step whose input is in partitions that each have whole groups. */
+    public static MorselSource aggregatePartitions(
+            Aggregate node, PartitionedRows input, List<ColumnFilter> outputFilters, OperatorContext context) {
+        return new PartitionAggregation(
+                AggregateLayout.of(node, context.getEvaluationContext()),
+                input,
+                node.step() == Step.FINAL,
+                false,
+                outputFilters,
+                context);
+    }
+
+    /** Returns a sink that outputs the results of a final step for states that are each a whole group. */
+    public static BatchSink createResultSink(Aggregate node, OperatorContext context, BatchSink output) {
+        Aggregator aggregator = new Aggregator(AggregateLayout.of(node, context.getEvaluationContext()));
+        return StreamingSink.mapBatches(() -> output, aggregator::convertToResults)
+                .get();
+    }
+
+    /** Records a run of {@code node}, and returns whether {@link #tryRunOverScan} would now use the cache for it. */
+    public static boolean recordRun(Aggregate node, OperatorContext context) {
+        ScanAggregate query = context.isAggregateCacheEnabled()
+                ? ScanAggregate.tryCreate(node, context.getEvaluationContext())
+                : null;
+        return query != null && AggregateCache.SHARED.findQuery(query) != null;
     }
 
     /**

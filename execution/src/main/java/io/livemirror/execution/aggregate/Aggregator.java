@@ -4,6 +4,8 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +17,7 @@ import java.util.function.Consumer;
 final class Aggregator {
     private static final ThreadLocal<int[]> GROUP_ID_BUFFERS =
             ThreadLocal.withInitial(() -> new int[Batch.TARGET_ROW_COUNT]);
+    private static final int MAX_SEPARATE_GROUP_COUNT = 32;
     private static final int[] ZERO_GROUP_IDS = new int[Batch.TARGET_ROW_COUNT];
 
     private final AggregateLayout layout;
@@ -53,11 +56,23 @@ final class Aggregator {
     }
 
     long getRetainedBytes() {
-        long byteCount = groups.getRetainedBytes();
+        return groups.getRetainedBytes() + getStateBytes();
+    }
+
+    long getStateBytes() {
+        long byteCount = 0;
         for (Accumulator accumulator : accumulators) {
             byteCount += accumulator.getRetainedBytes();
         }
         return byteCount;
+    }
+
+    boolean endsAscendingKeys(Batch input) {
+        return input.rowCount() > 0 && groups.endsAscendingKeys(selectColumns(input, groupColumns));
+    }
+
+    void expectGroups(int groupCount) {
+        groups.expectGroups(groupCount);
     }
 
     void allowSparseIndex(int slotCount) {
@@ -148,7 +163,23 @@ final class Aggregator {
     }
 
     void mergeStates(Batch states) {
-        int[] groupIds = assignGroups(Arrays.copyOf(states.columns(), groupColumns.length), states.rowCount());
+        mergeStates(states, assignGroups(Arrays.copyOf(states.columns(), groupColumns.length), states.rowCount()));
+    }
+
+    /** Returns the results of states whose keys all differ, without comparing those. The aggregator must have no groups. */
+    Batch convertToResults(Batch states) {
+        clear();
+        for (Accumulator accumulator : accumulators) {
+            accumulator.ensureCapacity(states.rowCount());
+        }
+        mergeStates(states, Vectors.createRange(0, states.rowCount()));
+        return states.keepLeadingColumns(groupColumns.length)
+                .appendColumns(Arrays.stream(accumulators)
+                        .map(accumulator -> accumulator.computeResults(0, states.rowCount()))
+                        .toArray(ColumnVector[]::new));
+    }
+
+    private void mergeStates(Batch states, int[] groupIds) {
         int firstColumn = groupColumns.length;
         for (int index = 0; index < accumulators.length; index++) {
             int endColumn = firstColumn + calls.get(index).stateTypes().size();
@@ -177,7 +208,10 @@ final class Aggregator {
     /** Returns keys followed by states or results. With mergeable states, several threads may call it at once. */
     Batch readOutput(int batchIndex, boolean readsStates) {
         int firstGroupId = batchIndex * Batch.TARGET_ROW_COUNT;
-        int count = Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroupId);
+        return readGroups(firstGroupId, Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroupId), readsStates);
+    }
+
+    private Batch readGroups(int firstGroupId, int count, boolean readsStates) {
         List<ColumnVector> columns = new ArrayList<>();
         for (int index = 0; index < groupColumns.length; index++) {
             columns.add(groups.readKeys(index, firstGroupId, count));
@@ -196,6 +230,46 @@ final class Aggregator {
         for (int batchIndex = 0; batchIndex < getOutputBatchCount(); batchIndex++) {
             consumer.accept(readOutput(batchIndex, writesStates));
         }
+    }
+
+    /** Outputs the results. If a filter on one of them rejects almost all groups, the others are computed only for the rest. */
+    void writeResults(List<ColumnFilter> filters, Consumer<Batch> consumer) {
+        ColumnFilter filter = filters.stream()
+                .filter(candidate -> candidate.column() >= groupColumns.length)
+                .findFirst()
+                .orElse(null);
+        if (filter == null || !layout.hasMergeableStates()) {
+            writeOutput(false, consumer);
+            return;
+        }
+        int[] accepted = new int[MAX_SEPARATE_GROUP_COUNT];
+        for (int firstGroupId = 0; firstGroupId < getGroupCount(); firstGroupId += Batch.TARGET_ROW_COUNT) {
+            int count = Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroupId);
+            int acceptedCount = count > accepted.length
+                            && accumulators[filter.column() - groupColumns.length].computeResults(firstGroupId, count)
+                                    instanceof LongVector results
+                    ? selectAccepted(results, count, filter.values().getBounds(), accepted)
+                    : accepted.length;
+            if (acceptedCount == accepted.length) {
+                consumer.accept(readGroups(firstGroupId, count, false));
+                continue;
+            }
+            for (int index = 0; index < acceptedCount; index++) {
+                consumer.accept(readGroups(firstGroupId + accepted[index], 1, false));
+            }
+        }
+    }
+
+    /** Lists the rows that are null or within {@code bounds}, until {@code rows} is full. */
+    private static int selectAccepted(LongVector vector, int rowCount, ValueFilter.Bounds bounds, int[] rows) {
+        long[] values = vector.values();
+        int count = 0;
+        for (int row = 0; row < rowCount && count < rows.length; row++) {
+            if ((values[row] >= bounds.minimum() && values[row] <= bounds.maximum()) || vector.isNull(row)) {
+                rows[count++] = row;
+            }
+        }
+        return count;
     }
 
     private static ColumnVector[] selectColumns(Batch batch, int[] columnIndexes) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ExtremumAccumulator implements Accumulator {
     private static final int NO_SCALE = -1;
     private static final int VECTOR_OVERHEAD_BYTES = 112;
+    private static final int MIN_UNPREDICTABLE_GROUP_COUNT = 256;
 
     private final DataType type;
     /** XOR with all ones reverses the order, so that one loop computes the maximum or the minimum. */
@@ -45,6 +46,14 @@ final class ExtremumAccumulator implements Accumulator {
     }
 
     @Override
+    public boolean tryClear() {
+        Arrays.fill(maximums, Long.MIN_VALUE);
+        Arrays.fill(hasLong, false);
+        scale = NO_SCALE;
+        return others.isEmpty() && topValues == null;
+    }
+
+    @Override
     public void prepareForRemovals() {
         topValues = new TopValues();
         topValues.ensureCapacity(maximums.length);
@@ -54,9 +63,9 @@ final class ExtremumAccumulator implements Accumulator {
     public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         if (arguments[0] instanceof LongVector longs && acceptLongs(longs)) {
             if (topValues == null) {
-                addLongs(groupIds, convertKeys(longs, rowCount), rowCount);
+                addLongs(groupIds, convertKeys(type, longs, rowCount), rowCount);
             } else {
-                addTopValues(topValues, groupIds, convertKeys(longs, rowCount), rowCount);
+                addTopValues(topValues, groupIds, convertKeys(type, longs, rowCount), rowCount);
             }
             return;
         }
@@ -75,6 +84,19 @@ final class ExtremumAccumulator implements Accumulator {
         boolean[] nulls = vector.nulls();
         long[] current = maximums;
         long mask = orderMask;
+        if (nulls == null && current.length >= MIN_UNPREDICTABLE_GROUP_COUNT) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                int groupId = groupIds[rowIndex];
+                long previous = current[groupId];
+                long key = values[rowIndex] ^ mask;
+                // The sign of the difference, corrected for overflow.  It avoids a branch.
+                long difference = previous - key;
+                current[groupId] =
+                        previous - (difference & ((difference ^ ((previous ^ key) & (difference ^ previous))) >> 63));
+                hasLong[groupId] = true;
+            }
+            return;
+        }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int groupId = groupIds[rowIndex];
             long key = values[rowIndex] ^ mask;
@@ -108,7 +130,7 @@ final class ExtremumAccumulator implements Accumulator {
             addRows(groupIds, arguments, rowCount);
             return;
         }
-        long[] values = convertKeys(longs, rowCount).values();
+        long[] values = convertKeys(type, longs, rowCount).values();
         long mask = orderMask;
         long maximum = maximums[0];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -123,7 +145,7 @@ final class ExtremumAccumulator implements Accumulator {
     public boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         ColumnVector vector = arguments[0];
         long[] longs = vector instanceof LongVector values && acceptLongs(values)
-                ? convertKeys(values, rowCount).values()
+                ? convertKeys(type, values, rowCount).values()
                 : null;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int groupId = groupIds[rowIndex];
@@ -153,7 +175,7 @@ final class ExtremumAccumulator implements Accumulator {
     }
 
     /** Converts doubles to longs of the same order. It keeps the sign of zero, so that it can be undone. */
-    private LongVector convertKeys(LongVector vector, int rowCount) {
+    static LongVector convertKeys(DataType type, LongVector vector, int rowCount) {
         if (!type.kind().isFloatingPoint()) {
             return vector;
         }
@@ -165,7 +187,7 @@ final class ExtremumAccumulator implements Accumulator {
         return new LongVector(keys, vector.nulls());
     }
 
-    private static long invertIfNegative(long bits) {
+    static long invertIfNegative(long bits) {
         return bits ^ ((bits >> 63) >>> 1);
     }
 
@@ -201,12 +223,14 @@ final class ExtremumAccumulator implements Accumulator {
     public ColumnVector computeResults(int firstGroupId, int count) {
         long[] values = new long[count];
         boolean[] nulls = new boolean[count];
+        boolean hasNulls = false;
         for (int index = 0; index < count; index++) {
             nulls[index] = !hasLong[firstGroupId + index];
+            hasNulls |= nulls[index];
             long key = nulls[index] ? 0 : maximums[firstGroupId + index] ^ orderMask;
             values[index] = type.kind().isFloatingPoint() ? invertIfNegative(key) : key;
         }
-        LongVector longs = new LongVector(values, nulls, Math.max(scale, 0));
+        LongVector longs = new LongVector(values, hasNulls ? nulls : null, Math.max(scale, 0));
         if (others.isEmpty() && scale != NO_SCALE) {
             return longs;
         }

@@ -2,9 +2,10 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.encoding.HashSlots;
 import io.livemirror.core.encoding.NullFlags;
-import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.aggregate.KeyColumn.Input;
 import java.util.Arrays;
@@ -36,6 +37,9 @@ final class GroupTable {
     private int sparseLimit = MIN_DIRECT_LIMIT;
 
     private boolean reconsidersIndex;
+    private final boolean hasOneLongKey;
+    /** While the only key has never decreased, a row belongs to the last group or to a new one, and no index is kept. */
+    private boolean isAscending;
     /** The range of each key in the direct index, or null while the table hashes. */
     private KeyRange @Nullable [] ranges;
     /** Each combination's group id plus one, or 0. */
@@ -60,6 +64,8 @@ final class GroupTable {
     GroupTable(List<DataType> types) {
         columns = new KeyColumn[types.size()];
         Arrays.setAll(columns, index -> new KeyColumn(types.get(index)));
+        hasOneLongKey = types.size() == 1 && types.getFirst().getPhysicalType() == PhysicalType.LONG;
+        isAscending = hasOneLongKey;
     }
 
     int getGroupCount() {
@@ -72,12 +78,20 @@ final class GroupTable {
         sparseLimit = Math.max(sparseLimit, slotCount);
     }
 
+    /** Sizes the index of a table that has had no groups yet. */
+    void expectGroups(int count) {
+        expectedGroupCount = expectedGroupCount == 0 ? count : expectedGroupCount;
+    }
+
     /** Removes all groups, and expects about as many again. */
     void clear() {
         expectedGroupCount = groupCount;
         groupCount = 0;
         ranges = null;
-        Arrays.fill(hashSlots, 0);
+        if (!isAscending) {
+            Arrays.fill(hashSlots, 0);
+        }
+        isAscending = hasOneLongKey;
         for (KeyColumn column : columns) {
             column.clear();
         }
@@ -85,6 +99,13 @@ final class GroupTable {
 
     /** Stores the group id of each row in {@code groupIds}, and creates the groups that are new. */
     void assignGroups(ColumnVector[] keys, int rowCount, int[] groupIds) {
+        if (rowCount > 0 && isAscending) {
+            if (tryAssignAscending(keys[0], rowCount, groupIds)) {
+                return;
+            }
+            isAscending = false;
+            hashSlots = groupCount == 0 ? hashSlots : new long[0];
+        }
         if (rowCount == 0 || (hashSlots.length > 0 && keys.length == 1 && tryAssignRuns(keys[0], rowCount, groupIds))) {
             return;
         }
@@ -103,6 +124,42 @@ final class GroupTable {
         } else {
             lookUpByHash(inputs, rowCount, groupIds, workspace);
         }
+    }
+
+    /** Returns whether the groups have needed no index so far, and {@code keys} starts below the last of them. */
+    boolean endsAscendingKeys(ColumnVector[] keys) {
+        return isAscending
+                && groupCount > 0
+                && keys[0] instanceof LongVector vector
+                && vector.values()[0] < columns[0].getGroupKey(groupCount - 1);
+    }
+
+    private boolean tryAssignAscending(ColumnVector key, int rowCount, int[] groupIds) {
+        Input input = columns[0].convertValues(key, rowCount, groupIds);
+        long[] values = input.longs();
+        if (values == null
+                || input.nulls() != null
+                || (groupCount > 0 && values[0] < columns[0].getGroupKey(groupCount - 1))) {
+            return false;
+        }
+        Workspace workspace = WORKSPACES.get();
+        workspace.reserve(1, rowCount);
+        int[] newRows = workspace.newRows;
+        int lastGroupId = groupCount - 1;
+        int newCount = groupCount == 0 || values[0] != columns[0].getGroupKey(lastGroupId) ? 1 : 0;
+        newRows[0] = 0;
+        groupIds[0] = lastGroupId + newCount;
+        for (int rowIndex = 1; rowIndex < rowCount; rowIndex++) {
+            if (values[rowIndex] < values[rowIndex - 1]) {
+                return false;
+            }
+            long difference = values[rowIndex] ^ values[rowIndex - 1];
+            newRows[newCount] = rowIndex;
+            newCount += (int) ((difference | -difference) >>> 63);
+            groupIds[rowIndex] = lastGroupId + newCount;
+        }
+        addGroups(new Input[] {input}, newRows, newCount);
+        return true;
     }
 
     /** Hashes only the first row of each run of equal keys, if that at least halves the rows. */
@@ -277,13 +334,17 @@ final class GroupTable {
     }
 
     private static long combineHash(long hash, long key, boolean isNull) {
-        return ByteArrays.mixBits(hash + (isNull ? NULL_SALT : key));
+        return KeyHashes.hashLong(hash + (isNull ? NULL_SALT : key));
     }
 
     private void lookUpByHash(Input[] inputs, int rowCount, int[] groupIds, Workspace workspace) {
         long[] hashes = workspace.hashes;
         Arrays.fill(hashes, 0, rowCount, 0);
         for (Input input : inputs) {
+            if (input.longs() != null && input.nulls() == null) {
+                KeyHashes.addLongs(input.longs(), 0, rowCount, hashes);
+                continue;
+            }
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 hashes[rowIndex] = combineHash(hashes[rowIndex], input.getKey(rowIndex), input.isNull(rowIndex));
             }

@@ -42,15 +42,12 @@ final class HashAggregation implements BlockingOperator {
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 20_000;
     /** Smaller tables are not reserved, so that they need no atomic operation and never have to spill. */
     private static final int MIN_RESERVED_BYTES = 1 << 17;
-    /** The memory of a table, relative to the bytes of its rows if all keys are distinct. */
-    private static final int TABLE_EXPANSION_FACTOR = 3;
 
-    private static final int MAX_REUSED_TABLE_BYTES = 8 << 20;
     private static final int SPARSE_SLOTS_PER_ROW = 16;
     private static final int MAX_SPARSE_SLOT_COUNT = 1 << 19;
-    private static final int MAX_SERIAL_MERGE_BYTES = 32 << 20;
-    private static final int MAX_PARTITION_LEVEL = 3;
-    private static final String PURPOSE = "an aggregation";
+    private static final int MAX_SERIAL_MERGE_BYTES = 2 << 20;
+    /** A final step merges larger states only once, in their partition. */
+    private static final int MAX_PREMERGED_STATE_BYTES = 4096;
 
     private final AggregateLayout layout;
     private final boolean readsStates;
@@ -102,10 +99,12 @@ final class HashAggregation implements BlockingOperator {
         }
         if (partitions != null
                 || mergedGroupCount > MAX_SERIAL_MERGE_GROUP_COUNT
-                || sinks.stream()
-                                .mapToLong(sink -> sink.aggregator.getRetainedBytes())
-                                .sum()
-                        > MAX_SERIAL_MERGE_BYTES) {
+                || (!layout.groupColumns().isEmpty()
+                        && sinks.stream()
+                                        .skip(1)
+                                        .mapToLong(sink -> sink.aggregator.getStateBytes())
+                                        .sum()
+                                > MAX_SERIAL_MERGE_BYTES)) {
             context.runInParallel(sinks.size(), index -> sinks.get(index).releaseRows());
             return createPartitionSource(getPartitions());
         }
@@ -120,24 +119,13 @@ final class HashAggregation implements BlockingOperator {
     }
 
     private MorselSource createPartitionSource(PartitionedRows rows) {
-        // Without group columns there is a result even if there is no row.
-        List<Integer> indexes = layout.groupColumns().isEmpty() ? List.of(0) : rows.listPartitionsBySize();
-        if (writesStates && sample.estimateRepeatedFraction() < MIN_PARTIAL_REDUCTION) {
+        if (writesStates
+                && !layout.groupColumns().isEmpty()
+                && sample.estimateRepeatedFraction() < MIN_PARTIAL_REDUCTION) {
             return MorselSource.ofReader(
-                    indexes.size(), (rank, sink) -> rows.readPartition(indexes.get(rank), sink::accept));
+                    rows.getPartitionCount(), (index, sink) -> rows.readPartition(index, sink::accept));
         }
-        return new MorselSource() {
-            @Override
-            public int getMorselCount() {
-                return indexes.size();
-            }
-
-            @Override
-            public Reader createReader() {
-                PartitionMerger merger = new PartitionMerger();
-                return (rank, sink) -> merger.aggregatePartition(rows, indexes.get(rank), sink);
-            }
-        };
+        return new PartitionAggregation(layout, rows, hasMergeableStates, writesStates, List.of(), context);
     }
 
     private synchronized PartitionedRows getPartitions() {
@@ -148,56 +136,15 @@ final class HashAggregation implements BlockingOperator {
         return partitions;
     }
 
-    private static long computeReservedBytes(Aggregator aggregator) {
+    static long computeReservedBytes(Aggregator aggregator) {
         long byteCount = aggregator.getRetainedBytes();
         return byteCount < MIN_RESERVED_BYTES ? 0 : byteCount;
-    }
-
-    /** One thread's table for the partitions that it merges. Its arrays stay in the cache from one to the next. */
-    private final class PartitionMerger {
-        private final MemoryReservation reservation = context.createReservation();
-        private Aggregator aggregator = new Aggregator(layout);
-
-        void aggregatePartition(PartitionedRows rows, int partitionIndex, BatchSink output) {
-            long tableBytes = rows.estimateBytes(partitionIndex) * TABLE_EXPANSION_FACTOR;
-            if (tableBytes > Math.max(MIN_RESERVED_BYTES, reservation.getLimitBytes() / 3 / context.getParallelism())
-                    && !layout.groupColumns().isEmpty()
-                    && rows.getLevel() < MAX_PARTITION_LEVEL
-                    && (rows.getLevel() == 0 || rows.listPartitionsBySize().size() > 1)) {
-                dividePartition(rows, partitionIndex, output);
-                return;
-            }
-            rows.readPartition(partitionIndex, batch -> {
-                if (hasMergeableStates) {
-                    aggregator.mergeStates(batch);
-                } else {
-                    aggregator.addRows(batch);
-                }
-                reservation.resize(computeReservedBytes(aggregator), PURPOSE);
-            });
-            aggregator.writeOutput(writesStates, output::accept);
-            if (aggregator.getRetainedBytes()
-                    > Math.min(MAX_REUSED_TABLE_BYTES, reservation.getLimitBytes() / 8 / context.getParallelism())) {
-                aggregator = new Aggregator(layout);
-            } else {
-                aggregator.clear();
-            }
-            reservation.resize(computeReservedBytes(aggregator), PURPOSE);
-        }
-
-        private void dividePartition(PartitionedRows rows, int partitionIndex, BatchSink output) {
-            try (PartitionedRows parts = rows.createNextLevel()) {
-                BatchSink writer = parts.createWriter();
-                rows.readPartition(partitionIndex, writer::accept);
-                writer.finish();
-                parts.listPartitionsBySize().forEach(partIndex -> aggregatePartition(parts, partIndex, output));
-            }
-        }
     }
 
     /** One thread's table, and its buffers for the partitions. */
     private final class ThreadSink implements BatchSink {
         private Aggregator aggregator = new Aggregator(layout);
+        private long[] hashes = {};
         private long outputRowCount;
         private int outputBatchCount;
         private long tableRowCount;
@@ -210,7 +157,7 @@ final class HashAggregation implements BlockingOperator {
 
         @Override
         public void accept(Batch batch) {
-            if (!hasMergeableStates) {
+            if (!hasMergeableStates || hasLargeFinalStates(batch)) {
                 getWriter().accept(batch);
                 return;
             }
@@ -218,6 +165,13 @@ final class HashAggregation implements BlockingOperator {
                 outputStates(readsStates ? batch : aggregator.convertToStates(batch));
                 bypassesTable = !tryGrowLimit();
                 return;
+            }
+            if (!readsStates
+                    && aggregator.getGroupCount() > (outputRowCount > 0 ? Batch.TARGET_ROW_COUNT : TRIAL_GROUP_COUNT)
+                    && aggregator.endsAscendingKeys(batch)) {
+                // An empty table takes the next ascending run without an index too.
+                outputTable();
+                aggregator.clear();
             }
             tableRowCount += batch.rowCount();
             if (outputRowCount == 0 && tableRowCount > (long) SPARSE_SLOTS_PER_ROW * aggregator.getGroupCount()) {
@@ -247,6 +201,13 @@ final class HashAggregation implements BlockingOperator {
                     aggregator.clear();
                 }
             }
+        }
+
+        private boolean hasLargeFinalStates(Batch batch) {
+            return readsStates
+                    && !writesStates
+                    && !layout.groupColumns().isEmpty()
+                    && batch.measureBytes() > MIN_RESERVED_BYTES + (long) MAX_PREMERGED_STATE_BYTES * batch.rowCount();
         }
 
         /** A table of all groups pays off once this thread alone has output each of them three times, on average. */
@@ -296,9 +257,9 @@ final class HashAggregation implements BlockingOperator {
                 earlySink.accept(states);
                 return;
             }
-            long[] hashes = partitionKeys.computeHashes(states);
-            sample.addRows(hashes, hashes.length);
-            outputRowCount += hashes.length;
+            hashes = partitionKeys.computeHashes(states, hashes);
+            sample.addRows(hashes, states.rowCount());
+            outputRowCount += states.rowCount();
             if (earlySinks == null
                     || isFinished
                     || writer != null

@@ -1,190 +1,210 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.encoding.NullFlags;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.NarrowLongs;
 import io.livemirror.core.vector.Vectors;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exact distinct counts and percentiles of integers, from the count of each value. Unlike a grouping by the value, its state
- * takes one or two bytes per distinct value. The state is the differences of the ascending values as varints, for a percentile
- * each followed by its count, and then a percentile's fraction, which must be a constant from 0 to 1.
+ * The values of each group, for exact distinct counts and percentiles. A row is appended to its group's list, and a subclass
+ * moves a long list to a more compact form if the values allow that. Unlike a grouping by the value, this hashes nothing.
+ * A state is a few arrays of longs, each stored as its length and its {@link NarrowLongs}.
  */
-final class HistogramAccumulator implements Accumulator {
-    private final AggregateFunction function;
-    private final boolean isPercentile;
-    private ValueCounts[] histograms = {};
+abstract class HistogramAccumulator implements Accumulator {
+    static final long[] NO_VALUES = {};
+    private static final int MIN_COMPACTED_COUNT = 2048;
+    private static final int MAX_QUADRUPLED_COUNT = 512;
+    private static final int BYTES_PER_GROUP = 64;
+
+    long[][] lists = {};
+    int[] listSizes = {};
+    /** The values that are counted instead of listed. */
+    @Nullable
+    ValueCounts[] valueCounts = {};
+    /** Whether all values are counted, so that they can be removed. */
+    boolean countsAllValues;
+
     private int groupCount;
     private long retainedBytes;
     private long unmeasuredCount;
-    private long fractionBits;
 
-    HistogramAccumulator(AggregateFunction function) {
-        this.function = function;
-        isPercentile = function != AggregateFunction.HISTOGRAM_COUNT;
-    }
+    /** The first {@code count} of {@code values}. */
+    record Section(long[] values, int count) {}
+
+    /** Makes room in a long list, if its values have a more compact form. */
+    abstract void compactList(int groupId);
+
+    abstract List<Section> listSections(int groupId);
+
+    /** Reads the sections of a state, and adds their values to a group. */
+    abstract void mergeSections(int groupId, ByteBuffer state);
 
     @Override
     public void ensureCapacity(int requiredCount) {
-        if (requiredCount > histograms.length) {
-            histograms = Arrays.copyOf(histograms, GroupArrays.computeLength(histograms.length, requiredCount));
-        }
-        for (; groupCount < requiredCount; groupCount++) {
-            histograms[groupCount] = new ValueCounts();
+        groupCount = Math.max(groupCount, requiredCount);
+        int previousLength = lists.length;
+        if (requiredCount > previousLength) {
+            listSizes = GroupArrays.ensureLength(listSizes, requiredCount);
+            lists = Arrays.copyOf(lists, listSizes.length);
+            valueCounts = Arrays.copyOf(valueCounts, listSizes.length);
+            Arrays.fill(lists, previousLength, lists.length, NO_VALUES);
         }
     }
 
     @Override
-    public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
-        countRows(groupIds, arguments, rowCount, 1);
+    public void prepareForRemovals() {
+        countsAllValues = true;
     }
 
-    @Override
-    public boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
-        countRows(groupIds, arguments, rowCount, -1);
-        return true;
-    }
-
-    private void countRows(int[] groupIds, ColumnVector[] arguments, int rowCount, long count) {
-        LongVector values = (LongVector) arguments[0];
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (!values.isNull(rowIndex)) {
-                histograms[groupIds[rowIndex]].addValue(values.values()[rowIndex], count);
-            }
-        }
-        if (isPercentile && rowCount > 0) {
-            fractionBits = ((LongVector) arguments[1]).values()[0];
-        }
+    /** Adds each value that is not null {@code count} times, which is 1 or -1. */
+    final void addValues(int[] groupIds, LongVector vector, int rowCount, int count) {
         unmeasuredCount += rowCount;
+        long[] values = vector.values();
+        boolean[] nulls = vector.nulls();
+        if (countsAllValues || count < 0) {
+            for (int row = 0; row < rowCount; row++) {
+                if (!vector.isNull(row)) {
+                    getValueCounts(groupIds[row]).addValue(values[row], count);
+                }
+            }
+            return;
+        }
+        for (int row = appendUntilFull(groupIds, values, nulls, 0, rowCount);
+                row < rowCount;
+                row = appendUntilFull(groupIds, values, nulls, row, rowCount)) {
+            reserveValues(groupIds[row], 1);
+        }
+    }
+
+    /** Returns the first row whose list is full, or {@code endRow}. */
+    private int appendUntilFull(int[] groupIds, long[] values, boolean @Nullable [] nulls, int startRow, int endRow) {
+        long[][] groupLists = lists;
+        int[] sizes = listSizes;
+        for (int row = startRow; row < endRow; row++) {
+            int groupId = groupIds[row];
+            long[] list = groupLists[groupId];
+            int size = sizes[groupId];
+            if (size >= list.length) {
+                return row;
+            }
+            list[size] = values[row];
+            sizes[groupId] = size + (nulls == null ? 1 : NullFlags.countPresent(nulls, row));
+        }
+        return endRow;
+    }
+
+    /** Returns a group's list with room for {@code count} more values. Its size can shrink. */
+    final long[] reserveValues(int groupId, int count) {
+        if (count <= lists[groupId].length - listSizes[groupId]) {
+            return lists[groupId];
+        }
+        if (listSizes[groupId] >= MIN_COMPACTED_COUNT) {
+            compactList(groupId);
+        }
+        long length = count + (long) listSizes[groupId] * (listSizes[groupId] <= MAX_QUADRUPLED_COUNT ? 4 : 2);
+        if (length > lists[groupId].length) {
+            ThreadBudget.reserveForVector(length * Long.BYTES, 2);
+            lists[groupId] = GroupArrays.ensureLength(lists[groupId], length);
+        }
+        return lists[groupId];
+    }
+
+    final ValueCounts getValueCounts(int groupId) {
+        ValueCounts counts = valueCounts[groupId];
+        if (counts == null) {
+            counts = new ValueCounts();
+            valueCounts[groupId] = counts;
+        }
+        return counts;
     }
 
     @Override
     public ColumnVector[] writeStates(int firstGroupId, int count) {
-        Varints output = new Varints(new byte[64], 0);
+        ByteBuffer output = ByteBuffer.allocate(0);
         int[] starts = new int[count];
         int[] lengths = new int[count];
         for (int index = 0; index < count; index++) {
-            starts[index] = output.position;
-            output.lastValue = 0;
-            histograms[firstGroupId + index].forEachValue((value, valueCount) -> {
-                output.writeLong(value - output.lastValue);
-                output.lastValue = value;
-                if (isPercentile) {
-                    output.writeLong(valueCount);
-                }
-            });
-            lengths[index] = output.position - starts[index];
+            starts[index] = output.position();
+            for (Section section : listSections(firstGroupId + index)) {
+                output = appendSection(output, section);
+            }
+            lengths[index] = output.position() - starts[index];
         }
-        BytesVector states = new BytesVector(output.data, starts, lengths, null);
-        return isPercentile
-                ? new ColumnVector[] {states, Vectors.repeatLong(fractionBits, count)}
-                : new ColumnVector[] {states};
+        return new ColumnVector[] {new BytesVector(output.array(), starts, lengths, null)};
+    }
+
+    /** Returns {@code buffer} or a larger copy. */
+    private static ByteBuffer appendSection(ByteBuffer buffer, Section section) {
+        NarrowLongs form = NarrowLongs.of(section.values, section.count);
+        long byteCount = Integer.BYTES + form.measureValues(section.count);
+        ByteBuffer output = buffer;
+        if (byteCount > buffer.remaining()) {
+            int capacity =
+                    GroupArrays.computeLength(buffer.capacity(), buffer.position() + byteCount + BYTES_PER_GROUP);
+            ThreadBudget.reserveForVector(capacity, 2);
+            output = ByteBuffer.allocate(capacity).order(Layouts.ORDER).put(buffer.flip());
+        }
+        output.putInt(section.count);
+        if (section.count > 0) {
+            form.writeValues(section.values, section.count, output);
+        }
+        return output;
     }
 
     @Override
     public void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
         BytesVector bytes = Vectors.toBytes(states[0], rowCount);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            Varints input = new Varints(bytes.data(), bytes.starts()[rowIndex]);
-            int end = input.position + bytes.lengths()[rowIndex];
-            if (isPercentile && end > input.position) {
-                fractionBits = ((LongVector) states[1]).values()[rowIndex];
-            }
-            ValueCounts histogram = histograms[groupIds[rowIndex]];
-            for (long value = 0; input.position < end; ) {
-                value += input.readLong();
-                histogram.addValue(value, isPercentile ? input.readLong() : 1);
-            }
-            unmeasuredCount += 1 + bytes.lengths()[rowIndex];
+        ByteBuffer input = ByteBuffer.wrap(bytes.data()).order(Layouts.ORDER);
+        for (int row = 0; row < rowCount; row++) {
+            mergeSections(groupIds[row], input.position(bytes.starts()[row]));
+            unmeasuredCount += bytes.lengths()[row];
         }
     }
 
-    @Override
-    public ColumnVector computeResults(int firstGroupId, int count) {
-        long[] results = new long[count];
-        boolean[] nulls = new boolean[count];
-        for (int index = 0; index < count; index++) {
-            ValueCounts histogram = histograms[firstGroupId + index];
-            long[] total = new long[1];
-            histogram.forEachValue((_, valueCount) -> total[0] += isPercentile ? valueCount : 1);
-            Object result = isPercentile ? findPercentile(histogram, total[0]) : (Object) total[0];
-            nulls[index] = result == null;
-            results[index] = result instanceof Double value
-                    ? Double.doubleToLongBits(value)
-                    : result == null ? 0 : (Long) result;
+    static long[] readSection(ByteBuffer state) {
+        int count = state.getInt();
+        if (count == 0) {
+            return NO_VALUES;
         }
-        return new LongVector(results, isPercentile ? nulls : null);
+        ThreadBudget.reserveForVector(count, Long.BYTES);
+        long[] values = new long[count];
+        NarrowLongs.readValues(state, values, 0, count);
+        return values;
     }
 
-    private @Nullable Object findPercentile(ValueCounts histogram, long total) {
-        boolean interpolates = function == AggregateFunction.HISTOGRAM_PERCENTILE_CONT;
-        LongFunction<Object> valuesByRank = rank -> {
-            long[] remainingCount = {rank};
-            long[] found = new long[1];
-            histogram.forEachValue((value, valueCount) -> {
-                found[0] = remainingCount[0] >= 0 ? value : found[0];
-                remainingCount[0] -= valueCount;
-            });
-            return interpolates ? (Object) (double) found[0] : (Object) found[0];
-        };
-        return new OrderedSetFunction(
-                        interpolates ? AggregateFunction.PERCENTILE_CONT : AggregateFunction.PERCENTILE_DISC,
-                        List.of(),
-                        false)
-                .findPercentile((_, _) -> valuesByRank, total, Double.longBitsToDouble(fractionBits));
+    final void readSectionIntoList(int groupId, ByteBuffer state) {
+        int count = state.getInt();
+        if (count > 0) {
+            long[] list = reserveValues(groupId, count);
+            NarrowLongs.readValues(state, list, listSizes[groupId], count);
+            listSizes[groupId] += count;
+        }
+    }
+
+    long measureGroup(int groupId) {
+        ValueCounts counts = valueCounts[groupId];
+        return BYTES_PER_GROUP
+                + (long) Long.BYTES * lists[groupId].length
+                + (counts == null ? 0 : counts.getRetainedBytes());
     }
 
     /** Measuring visits every group, so with many groups it is repeated only after a proportional number of values. */
     @Override
-    public long getRetainedBytes() {
+    public final long getRetainedBytes() {
         if (unmeasuredCount >= groupCount / 4) {
             unmeasuredCount = 0;
-            retainedBytes = Arrays.stream(histograms, 0, groupCount)
-                    .mapToLong(ValueCounts::getRetainedBytes)
-                    .sum();
+            retainedBytes =
+                    IntStream.range(0, groupCount).mapToLong(this::measureGroup).sum();
         }
         return retainedBytes;
-    }
-
-    /** Reads or appends longs of 7 bits per byte. */
-    private static final class Varints {
-        private static final int MAX_LENGTH = 10;
-
-        private byte[] data;
-        private int position;
-        private long lastValue;
-
-        Varints(byte[] data, int position) {
-            this.data = data;
-            this.position = position;
-        }
-
-        void writeLong(long value) {
-            if (position + MAX_LENGTH > data.length) {
-                ThreadBudget.reserveForVector(data.length, 2);
-                data = Arrays.copyOf(data, Math.multiplyExact(2, data.length));
-            }
-            long remainder = value;
-            for (; remainder >>> 7 != 0; remainder >>>= 7) {
-                data[position++] = (byte) (remainder | 0x80);
-            }
-            data[position++] = (byte) remainder;
-        }
-
-        long readLong() {
-            long value = 0;
-            for (int shift = 0; ; shift += 7) {
-                byte digit = data[position++];
-                value |= (digit & 0x7FL) << shift;
-                if (digit >= 0) {
-                    return value;
-                }
-            }
-        }
     }
 }

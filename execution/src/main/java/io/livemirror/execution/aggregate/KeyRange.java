@@ -1,15 +1,12 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.vector.LongRange;
+
 /** Inclusive bounds of a key column. It is empty if {@code minimum} is above {@code maximum}. */
 record KeyRange(long minimum, long maximum) {
     static KeyRange ofKeys(long[] keys, int count) {
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        for (int index = 0; index < count; index++) {
-            minimum = Math.min(minimum, keys[index]);
-            maximum = Math.max(maximum, keys[index]);
-        }
-        return new KeyRange(minimum, maximum);
+        LongRange range = LongRange.ofValues(keys, count);
+        return new KeyRange(range.minimum(), range.maximum());
     }
 
     boolean contains(KeyRange other) {

@@ -1,49 +1,61 @@
 package io.livemirror.execution.aggregate;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.LongHashSet;
 
 /** Estimates the fraction of rows whose key has appeared before, from the keys with the lowest hashes. Thread-safe. */
 final class KeySample {
-    private static final int MAX_SIZE = 1 << 11;
+    private static final int MAX_SIZE = 1 << 10;
+    private static final int MAX_CANDIDATE_COUNT = 64;
 
     private final LongHashSet sampledHashes = new LongHashSet();
     /** One in 2 to this power of the distinct keys is sampled. */
-    private volatile int rateBitCount = 4;
+    private volatile int rateBitCount;
 
-    private long rowCount;
+    private volatile long distinctCount;
+    private final AtomicLong rowCount = new AtomicLong();
 
     void addRows(long[] hashes, int count) {
-        long[] candidates = new long[count];
-        int candidateCount = 0;
-        int shift = Long.SIZE - rateBitCount;
-        for (int index = 0; index < count; index++) {
-            if (hashes[index] >>> shift == 0) {
-                candidates[candidateCount++] = hashes[index];
-            }
-        }
-        synchronized (this) {
-            rowCount += count;
-            for (int index = 0; index < candidateCount; index++) {
-                if (isSampled(candidates[index])) {
-                    sampledHashes.add(candidates[index]);
+        long[] candidates = new long[MAX_CANDIDATE_COUNT];
+        for (int index = 0; index < count; ) {
+            long mask = getMask();
+            int candidateCount = 0;
+            for (; index < count && candidateCount < candidates.length; index++) {
+                if ((hashes[index] & mask) == 0) {
+                    candidates[candidateCount++] = hashes[index];
                 }
             }
-            if (sampledHashes.size() > MAX_SIZE) {
-                rateBitCount = rateBitCount + 1;
-                sampledHashes.removeIfLong(hash -> !isSampled(hash));
+            if (candidateCount > 0) {
+                addCandidates(candidates, candidateCount);
             }
         }
+        rowCount.addAndGet(count);
     }
 
-    private boolean isSampled(long hash) {
-        return hash >>> (Long.SIZE - rateBitCount) == 0;
+    private synchronized void addCandidates(long[] hashes, int count) {
+        for (int index = 0; index < count; index++) {
+            if ((hashes[index] & getMask()) == 0) {
+                sampledHashes.add(hashes[index]);
+            }
+        }
+        if (sampledHashes.size() > MAX_SIZE) {
+            rateBitCount = rateBitCount + 1;
+            sampledHashes.removeIfLong(hash -> (hash & getMask()) != 0);
+        }
+        distinctCount = (long) sampledHashes.size() << rateBitCount;
     }
 
-    synchronized long estimateDistinctCount() {
-        return (long) sampledHashes.size() << rateBitCount;
+    /** Returns the bits that are 0 in a sampled hash. */
+    private long getMask() {
+        return ~(-1L >>> rateBitCount);
     }
 
-    synchronized double estimateRepeatedFraction() {
-        return rowCount == 0 ? 0 : 1 - (double) estimateDistinctCount() / rowCount;
+    long estimateDistinctCount() {
+        return distinctCount;
+    }
+
+    double estimateRepeatedFraction() {
+        long count = rowCount.get();
+        return count == 0 ? 0 : 1 - (double) distinctCount / count;
     }
 }

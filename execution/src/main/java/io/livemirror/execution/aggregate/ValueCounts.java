@@ -1,8 +1,9 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.vector.LongRange;
+import io.livemirror.execution.operator.RowSearch;
 import io.livemirror.storage.memory.PairArray;
-import org.agrona.collections.LongLongConsumer;
 
 /** How often each long occurs. Values are listed until they are dense enough in their range to be counted in an array. */
 final class ValueCounts {
@@ -26,6 +27,24 @@ final class ValueCounts {
 
     private int listLimit = MIN_LIST_LIMIT;
 
+    /** Distinct values in ascending order, and the count of each. */
+    record Sorted(long[] values, long[] counts) {}
+
+    /** Adds each of the first {@code count} of {@code values} once. */
+    void addValues(long[] values, int count) {
+        coverIfDense(LongRange.ofValues(values, count), count);
+        for (int index = 0; index < count; index++) {
+            addValue(values[index], 1);
+        }
+    }
+
+    void addCounts(Sorted other) {
+        coverIfDense(LongRange.ofValues(other.values, other.values.length), other.values.length);
+        for (int index = 0; index < other.values.length; index++) {
+            addValue(other.values[index], other.counts[index]);
+        }
+    }
+
     void addValue(long value, long count) {
         long index = value - base;
         if (Long.compareUnsigned(index, counts.length) < 0) {
@@ -38,17 +57,28 @@ final class ValueCounts {
         }
     }
 
-    private void shortenList() {
-        long minimum = counts.length == 0 ? Long.MAX_VALUE : base;
-        long maximum = counts.length == 0 ? Long.MIN_VALUE : base + counts.length - 1;
-        for (int index = 0; index < listed.getSize(); index++) {
+    /** Makes the array cover the listed values and {@code addedCount} more within {@code range}, if they are dense enough. */
+    private void coverIfDense(LongRange range, int addedCount) {
+        long minimum = counts.length == 0 ? range.minimum() : Math.min(range.minimum(), base);
+        long maximum = counts.length == 0 ? range.maximum() : Math.max(range.maximum(), base + counts.length - 1);
+        long maxSlotCount =
+                Math.min(MAX_SLOT_COUNT, counts.length + (long) MAX_SLOTS_PER_ENTRY * (listed.getSize() + addedCount));
+        for (int index = 0;
+                index < listed.getSize() && Long.compareUnsigned(maximum - minimum, maxSlotCount) < 0;
+                index++) {
             minimum = Math.min(minimum, listed.getKey(index));
             maximum = Math.max(maximum, listed.getKey(index));
         }
-        long maxSlotCount = Math.min(MAX_SLOT_COUNT, counts.length + (long) MAX_SLOTS_PER_ENTRY * listed.getSize());
-        if (Long.compareUnsigned(maximum - minimum, maxSlotCount) < 0) {
+        if (minimum <= maximum
+                && Long.compareUnsigned(maximum - minimum, maxSlotCount) < 0
+                && maximum - minimum >= counts.length) {
             widenArray(minimum, (int) (maximum - minimum + 1));
-        } else if (maxSlotCount == MAX_SLOT_COUNT) {
+        }
+    }
+
+    private void shortenList() {
+        coverIfDense(new LongRange(listed.getKey(0), listed.getKey(0)), 0);
+        if (counts.length + (long) MAX_SLOTS_PER_ENTRY * listed.getSize() >= MAX_SLOT_COUNT) {
             sortList();
         }
         listLimit = Math.max(Math.max(MIN_LIST_LIMIT, counts.length / MAX_SLOTS_PER_ENTRY / 2), 2 * listed.getSize());
@@ -56,6 +86,7 @@ final class ValueCounts {
     }
 
     private void widenArray(long newBase, int length) {
+        ThreadBudget.reserveForVector(length, Long.BYTES);
         long[] widened = new long[length];
         if (counts.length > 0) {
             System.arraycopy(counts, 0, widened, (int) (base - newBase), counts.length);
@@ -83,23 +114,32 @@ final class ValueCounts {
         listed = merged;
     }
 
-    /** Passes each value that occurs, and its count, in ascending order. */
-    void forEachValue(LongLongConsumer consumer) {
+    /** Returns the values that occur, in new arrays. */
+    Sorted toSortedArrays() {
         if (listed.getSize() > 1) {
             sortList();
         }
-        int position = 0;
-        for (; position < listed.getSize() && listed.getKey(position) < base; position++) {
-            consumer.accept(listed.getKey(position), listed.getValue(position));
+        int size = listed.getSize();
+        for (long count : counts) {
+            size += (int) ((count | -count) >>> (Long.SIZE - 1));
         }
-        for (int index = 0; index < counts.length; index++) {
-            if (counts[index] != 0) {
-                consumer.accept(base + index, counts[index]);
-            }
+        ThreadBudget.reserveForVector(size, 2 * Long.BYTES);
+        long[] values = new long[size];
+        long[] valueCounts = new long[size];
+        int lowerCount = RowSearch.findFirst(0, listed.getSize(), index -> listed.getKey(index) >= base);
+        int denseCount = size - listed.getSize();
+        for (int index = 0, position = lowerCount; position < lowerCount + denseCount; index++) {
+            long count = counts[index];
+            values[position] = base + index;
+            valueCounts[position] = count;
+            position += (int) ((count | -count) >>> (Long.SIZE - 1));
         }
-        for (; position < listed.getSize(); position++) {
-            consumer.accept(listed.getKey(position), listed.getValue(position));
+        for (int index = 0; index < listed.getSize(); index++) {
+            int position = index < lowerCount ? index : index + denseCount;
+            values[position] = listed.getKey(index);
+            valueCounts[position] = listed.getValue(index);
         }
+        return new Sorted(values, valueCounts);
     }
 
     long getRetainedBytes() {

@@ -3,11 +3,13 @@ package io.livemirror.execution.exchange;
 import io.livemirror.core.batch.TransferBuffer;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.KeySet;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.PartitionedRows;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.SinkPool;
@@ -15,6 +17,7 @@ import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNodes;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record ExchangeOperator(
         List<DataType> types, KeyColumns keys, KeyColumns shardKeys, ExchangePeers peers, OperatorContext context) {
     private static final int SENT_ROW_COUNT = 4096;
+    private static final int MAX_PARTITIONED_NODE_COUNT = 24;
 
     // Larger key sets would cost more than moving the rows.
     private static final long MAX_OWNER_BYTES = 64 << 20;
@@ -52,17 +56,74 @@ public record ExchangeOperator(
             return;
         }
         RowBuffer rows = RowBuffer.collectRows(input, selectSharedFilters(filters), types, context);
-        SharedKeys owners = tryFindOwners(rows);
-        RowProducer output =
-                owners != null && owners.isDisjoint() ? rows.drainRows() : partitionRows(rows.drainRows(), owners);
-        output.produceRows(List.of(), sinkFactory);
+        moveToOwners(rows.drainRows(), tryFindOwners(rows)).produceRows(List.of(), sinkFactory);
+    }
+
+    /** Like {@link #produceRows}, for an exchange with a shard key. A row whose key no other row has may go to {@code uniqueSinks} instead. */
+    public void separateUniqueRows(
+            RowProducer input,
+            List<ColumnFilter> filters,
+            Supplier<BatchSink> uniqueSinks,
+            Supplier<BatchSink> sinkFactory) {
+        RowBuffer rows = RowBuffer.collectRows(input, selectSharedFilters(filters), types, context);
+        SharedKeys owners =
+                SharedKeys.tryShare(rows, shardKeys, MAX_OWNER_BYTES, MAX_OWNER_BYTES_PER_KEY, true, peers, context);
+        RowProducer repeatedRows = owners == null
+                ? rows.drainRows()
+                : (_, sinks) -> rows.drainRows()
+                        .produceRows(List.of(), () -> new SeparatingSink(owners, uniqueSinks.get(), sinks.get()));
+        moveToOwners(repeatedRows, owners).produceRows(List.of(), sinkFactory);
+    }
+
+    private RowProducer moveToOwners(RowProducer rows, @Nullable SharedKeys owners) {
+        return owners != null && owners.isDisjoint() ? rows : partitionRows(rows, owners);
+    }
+
+    /** Returns whether {@link #collectPartitions} applies. With more nodes, a block would have few rows for each partition. */
+    public boolean canSendPartitions() {
+        return shardKeys.columns().isEmpty() && peers.getNodeCount() <= MAX_PARTITIONED_NODE_COUNT;
+    }
+
+    /** Returns the rows of {@link #produceRows} in hash partitions, which their senders have formed. They use the memory of {@code owner}. */
+    public PartitionedRows collectPartitions(RowProducer input, List<ColumnFilter> filters, OperatorContext owner) {
+        ExchangeStream stream = peers.openStream();
+        PartitionedRows rows = new PartitionedRows(
+                types,
+                keys,
+                new PartitionedRows.Network() {
+                    @Override
+                    public int getNodeCount() {
+                        return peers.getNodeCount();
+                    }
+
+                    @Override
+                    public int getLocalIndex() {
+                        return peers.getLocalIndex();
+                    }
+
+                    @Override
+                    public void sendBlock(int nodeIndex, ByteBuffer message, int rowCount) {
+                        context.addCounter("Sent rows", rowCount);
+                        stream.sendMessage(nodeIndex, message);
+                    }
+                },
+                owner);
+        input.produceRows(selectSharedFilters(filters), () -> new StreamingSink(rows.createWriter()) {
+            @Override
+            public void accept(Batch batch) {
+                output.accept(batch);
+                stream.receiveArrivedMessages(context, rows::receiveBlock);
+            }
+        });
+        stream.receiveRemainingMessages(context, (message, _) -> rows.receiveBlock(message), () -> _ -> {});
+        return rows;
     }
 
     /** Shares the shard keys of {@code rows}. Returns null on all nodes if there is no shard key, or it has too many values. */
     public @Nullable SharedKeys tryFindOwners(RowBuffer rows) {
         return shardKeys.columns().isEmpty()
                 ? null
-                : SharedKeys.tryShare(rows, shardKeys, MAX_OWNER_BYTES, MAX_OWNER_BYTES_PER_KEY, peers, context);
+                : SharedKeys.tryShare(rows, shardKeys, MAX_OWNER_BYTES, MAX_OWNER_BYTES_PER_KEY, false, peers, context);
     }
 
     /** Moves each row to the node that {@code owners} names for its shard key, or else to that of its hash. */
@@ -110,9 +171,10 @@ public record ExchangeOperator(
         private final BatchSink output;
         private final int nodeCount = peers.getNodeCount();
         private final int localIndex = peers.getLocalIndex();
-        private final RowRouter router = new RowRouter(keys, nodeCount);
+
         private final TransferBuffer[] buffers = new TransferBuffer[nodeCount];
         private final int[] offsets = new int[nodeCount + 1];
+        private long[] hashes = {};
         private int[] nodeIndexes = new int[0];
         private int[] rows = new int[0];
 
@@ -150,7 +212,7 @@ public record ExchangeOperator(
         }
 
         private void splitBatch(Batch batch) {
-            router.routeByHash(batch, nodeIndexes);
+            routeByHash(batch);
             sortRowsByNode(batch.rowCount());
             int start = 0;
             for (int node = 0; node < nodeCount; start = offsets[node++]) {
@@ -165,6 +227,16 @@ public record ExchangeOperator(
                     buffers[node] = new TransferBuffer(types);
                 } else if (buffer.getRowCount() >= (node == localIndex ? Batch.TARGET_ROW_COUNT / 2 : SENT_ROW_COUNT)) {
                     flushBuffer(node);
+                }
+            }
+        }
+
+        /** Replaces each {@link SharedKeys#NO_OWNER} in {@link #nodeIndexes} with the node of the row's hash. */
+        private void routeByHash(Batch batch) {
+            hashes = keys.computeHashes(batch, hashes);
+            for (int row = 0; row < batch.rowCount(); row++) {
+                if (nodeIndexes[row] == SharedKeys.NO_OWNER) {
+                    nodeIndexes[row] = KeyHashes.findNodeIndex(hashes[row], nodeCount);
                 }
             }
         }
@@ -195,6 +267,42 @@ public record ExchangeOperator(
                 stream.sendBatch(node, buffer.build());
             }
             buffer.clear();
+        }
+    }
+
+    private final class SeparatingSink implements BatchSink {
+        private final SharedKeys owners;
+        /** For the unique rows, and for the others. */
+        private final List<BatchSink> outputs;
+
+        private int[] selection = {};
+
+        SeparatingSink(SharedKeys owners, BatchSink uniqueOutput, BatchSink repeatedOutput) {
+            this.owners = owners;
+            outputs = List.of(uniqueOutput, repeatedOutput);
+        }
+
+        @Override
+        public void accept(Batch batch) {
+            if (selection.length < batch.rowCount()) {
+                selection = new int[batch.rowCount()];
+            }
+            int[] flags = owners.flagRepeatedRows(shardKeys, batch, selection);
+            for (int flag = 0; flag < outputs.size(); flag++) {
+                int count = 0;
+                for (int row = 0; row < flags.length; row++) {
+                    selection[count] = row;
+                    count += flags[row] ^ flag ^ 1;
+                }
+                if (count > 0) {
+                    outputs.get(flag).accept(count == flags.length ? batch : batch.select(selection, count));
+                }
+            }
+        }
+
+        @Override
+        public void finish() {
+            outputs.forEach(BatchSink::finish);
         }
     }
 }

@@ -1,6 +1,8 @@
 package io.livemirror.execution.exchange;
 
+import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.core.vector.LongVector;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,7 +22,10 @@ public interface ExchangePeers {
         stream.finishSending();
         List<long[]> results = new ArrayList<>(List.of(values));
         while (stream.waitForBatches() > 0) {
-            stream.tryReceiveBatch(batch -> results.add(((LongVector) batch.columns()[0]).values()));
+            ByteBuffer message = stream.pollMessage();
+            if (message != null) {
+                results.add(((LongVector) BatchCodec.decodeBatch(message).columns()[0]).values());
+            }
         }
         return results;
     }

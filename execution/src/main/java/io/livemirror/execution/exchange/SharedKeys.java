@@ -3,6 +3,7 @@ package io.livemirror.execution.exchange;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyHashes;
+import io.livemirror.core.vector.LongRange;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.BatchSink;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,6 +44,7 @@ public final class SharedKeys {
     private final KeySet.Layout layout;
     private final boolean hasNulls;
     private final KeySet localKeys;
+    private final @Nullable KeySet locallyRepeatedKeys;
     private final KeySet allKeys;
     private final List<Queue<WordChunk>> chunks;
     private volatile boolean hasRepeatedKeys;
@@ -50,7 +53,8 @@ public final class SharedKeys {
     /** Each node's keys, and those of more than one. They are needed only if a row moves. */
     private record NodeSets(List<KeySet> nodeKeys, KeySet repeatedKeys) {}
 
-    private SharedKeys(KeySet.Layout layout, boolean hasNulls, ExchangePeers peers) {
+    private SharedKeys(KeySet.Layout layout, boolean hasNulls, boolean findsUniqueKeys, ExchangePeers peers) {
+        locallyRepeatedKeys = findsUniqueKeys ? layout.createSet() : null;
         this.layout = layout;
         this.hasNulls = hasNulls;
         this.peers = peers;
@@ -64,12 +68,15 @@ public final class SharedKeys {
     /**
      * Shares the {@code keys} of {@code rows}. Returns null on all nodes if their sets together exceed both {@code
      * maxBytes} and {@code maxBytesPerKey} for each key of an average node, or if one node has no memory for them.
+     *
+     * @param findsUniqueKeys whether {@link #flagRepeatedRows} will be called
      */
     public static @Nullable SharedKeys tryShare(
             RowBuffer rows,
             KeyColumns keys,
             long maxBytes,
             int maxBytesPerKey,
+            boolean findsUniqueKeys,
             ExchangePeers peers,
             OperatorContext context) {
         AtomicBoolean hasNulls = new AtomicBoolean();
@@ -95,15 +102,16 @@ public final class SharedKeys {
         }
 
         MemoryReservation reservation = context.createReservation();
-        if (!reservation.tryResize(Long.BYTES * layout.wordCount() * (2L * nodeCount + 3))) {
+        if (!reservation.tryResize(Long.BYTES * layout.wordCount() * (2L * nodeCount + 4))) {
             peers.openStream().receiveRemainingBatches(context, () -> _ -> {});
             return null;
         }
-        SharedKeys shared = new SharedKeys(layout, hasNulls.get(), peers);
+        SharedKeys shared = new SharedKeys(layout, hasNulls.get(), findsUniqueKeys, peers);
 
         context.runPipeline(rows.getMorsels(), () -> batch -> {
             LongVector codes = computeCodes(keys, batch);
-            shared.localKeys.addKeys(codes.values(), codes.nulls(), 0, batch.rowCount(), true);
+            shared.localKeys.addKeys(
+                    codes.values(), codes.nulls(), 0, batch.rowCount(), true, shared.locallyRepeatedKeys);
         });
         if (!shared.tryExchangeSets(context)) {
             reservation.close();
@@ -146,12 +154,12 @@ public final class SharedKeys {
         int movedCount = 0;
         for (int node = 0; !areAllLocal && node < peers.getNodeCount(); node++) {
             if (node != localIndex) {
-                movedCount += setOwners(
+                movedCount += fillSelected(
                         owners, selection, sets.nodeKeys.get(node).selectMembers(values, rowCount, selection), node);
             }
         }
         if (hasRepeatedKeys) {
-            movedCount += setOwners(
+            movedCount += fillSelected(
                     owners, selection, sets.repeatedKeys.selectMembers(values, rowCount, selection), NO_OWNER);
         }
         for (int row = 0; nulls != null && row < rowCount; row++) {
@@ -163,9 +171,29 @@ public final class SharedKeys {
         return movedCount > 0;
     }
 
-    private static int setOwners(int[] owners, int[] rows, int count, int owner) {
+    /** Returns 0 for each of this node's rows whose key no other row on any node has, and 1 for the others. */
+    int[] flagRepeatedRows(KeyColumns keys, Batch batch, int[] selection) {
+        int rowCount = batch.rowCount();
+        LongVector codes = computeCodes(keys, batch);
+        int[] flags = new int[rowCount];
+        fillSelected(
+                flags,
+                selection,
+                Objects.requireNonNull(locallyRepeatedKeys).selectMembers(codes.values(), rowCount, selection),
+                1);
+        if (hasRepeatedKeys) {
+            fillSelected(
+                    flags, selection, getNodeSets().repeatedKeys.selectMembers(codes.values(), rowCount, selection), 1);
+        }
+        for (int row = 0; codes.nulls() != null && row < rowCount; row++) {
+            flags[row] |= codes.isNull(row) ? 1 : 0;
+        }
+        return flags;
+    }
+
+    private static int fillSelected(int[] target, int[] rows, int count, int value) {
         for (int index = 0; index < count; index++) {
-            owners[rows[index]] = owner;
+            target[rows[index]] = value;
         }
         return count;
     }
@@ -191,6 +219,15 @@ public final class SharedKeys {
             long[] recentKeys = LongStream.rangeClosed(1, RECENT_KEY_COUNT).toArray();
             return batch -> {
                 LongVector codes = computeCodes(keys, batch);
+                if (codes.nulls() == null) {
+                    LongRange range = LongRange.ofValues(codes.values(), batch.rowCount());
+                    summary.combine(new LongSummaryStatistics(
+                            countNewKeys(codes.values(), batch.rowCount(), recentKeys),
+                            range.minimum(),
+                            range.maximum(),
+                            0));
+                    return;
+                }
                 for (int row = 0; row < batch.rowCount(); row++) {
                     long code = codes.values()[row];
                     int slot = (int) code & (RECENT_KEY_COUNT - 1);
@@ -206,6 +243,17 @@ public final class SharedKeys {
         LongSummaryStatistics total = new LongSummaryStatistics();
         summaries.forEach(total::combine);
         return total;
+    }
+
+    private static int countNewKeys(long[] codes, int rowCount, long[] recentKeys) {
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int slot = (int) codes[row] & (recentKeys.length - 1);
+            long difference = recentKeys[slot] ^ codes[row];
+            recentKeys[slot] = codes[row];
+            count += (int) ((difference | -difference) >>> (Long.SIZE - 1));
+        }
+        return count;
     }
 
     /** Returns whether every other node sent its set. */

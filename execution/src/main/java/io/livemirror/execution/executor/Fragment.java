@@ -29,6 +29,9 @@ public record Fragment(
         List<ColumnFilter> filters,
         long maxGroupCount,
         @Nullable Stage stage) {
+    /** The {@code maxGroupCount} of a fragment that runs because an attempt with a limit has failed. */
+    public static final long GROUP_LIMIT_EXCEEDED = -1;
+
     /** One attempt to run a fragment on several nodes together. */
     public record Stage(long id, List<Integer> nodeIds) {}
 

@@ -47,6 +47,8 @@ record FragmentDispatch(Gather gather, GatewayServices gateway) {
                 }
                 LARGE_GATHERS.set(hash % SLOT_COUNT, hash);
             }
+            runFragment(gather.input(), Fragment.GROUP_LIMIT_EXCEEDED, run);
+            return;
         }
         runFragment(gather.input(), 0, run);
     }

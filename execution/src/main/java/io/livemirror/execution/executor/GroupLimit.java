@@ -3,6 +3,7 @@ package io.livemirror.execution.executor;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BytesVector;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.StreamingSink;
@@ -27,6 +28,10 @@ final class GroupLimit {
 
     /** A partial aggregate may output a group several times. */
     private static final int MAX_OUTPUT_RATIO = 2;
+    /** Beyond this size, a state counts as a further group for every {@link #BYTES_PER_GROUP}. */
+    private static final int MAX_SMALL_STATE_BYTES = 256;
+
+    private static final int BYTES_PER_GROUP = 16;
 
     private final KeyColumns keys;
     private final long maxGroupCount;
@@ -62,7 +67,13 @@ final class GroupLimit {
 
     /** Covers the groups that the sample missed, and those that come from the aggregate cache. */
     Batch countOutput(Batch batch) {
-        checkGroupCount(outputRowCount.addAndGet(batch.rowCount()) / MAX_OUTPUT_RATIO);
+        long stateBytes = 0;
+        for (int column = keys.columns().size(); column < batch.columns().length; column++) {
+            stateBytes +=
+                    batch.columns()[column] instanceof BytesVector states ? states.sumLengths(0, batch.rowCount()) : 0;
+        }
+        long surplusBytes = Math.max(0, stateBytes - (long) MAX_SMALL_STATE_BYTES * batch.rowCount());
+        checkGroupCount(outputRowCount.addAndGet(batch.rowCount() + surplusBytes / BYTES_PER_GROUP) / MAX_OUTPUT_RATIO);
         return batch;
     }
 

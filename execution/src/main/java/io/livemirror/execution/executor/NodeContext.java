@@ -19,6 +19,8 @@ import java.util.function.Supplier;
 public final class NodeContext implements OperatorContext, CacheRefresh.Scheduler, AutoCloseable {
     /** More than the write buffers of a small, often updated table hold in dead rows. */
     private static final long MIN_PARALLEL_ROW_COUNT = 4 << 20;
+    /** The same for a query that is not known to be small or urgent. */
+    private static final long MIN_PARALLEL_SCAN_ROW_COUNT = 1 << 19;
 
     private final QueryRuntime runtime;
     private final PlanNode node;
@@ -47,7 +49,10 @@ public final class NodeContext implements OperatorContext, CacheRefresh.Schedule
 
     @Override
     public void expectRows(long rowCount) {
-        if (rowCount >= MIN_PARALLEL_ROW_COUNT) {
+        if (rowCount
+                >= (runtime.task().hasFreshnessLimit() || runtime.task().hasSmallInput()
+                        ? MIN_PARALLEL_ROW_COUNT
+                        : MIN_PARALLEL_SCAN_ROW_COUNT)) {
             runtime.task().enableHelpers();
         }
     }

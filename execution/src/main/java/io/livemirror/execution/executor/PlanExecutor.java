@@ -17,6 +17,7 @@ import io.livemirror.execution.operator.GroupingSetSink;
 import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.operator.LimitOperator;
 import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.operator.PartitionedRows;
 import io.livemirror.execution.operator.ProjectSink;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.SinkPool;
@@ -62,7 +63,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +81,8 @@ public final class PlanExecutor {
 
     private @Nullable ExchangePeers peers;
     private @Nullable Fragment fragment;
+    /** Sinks that {@link TopGroups} puts before an aggregate, by its identity. */
+    private Function<Aggregate, @Nullable UnaryOperator<BatchSink>> aggregateFilters = _ -> null;
 
     private PlanExecutor(QueryRuntime runtime, @Nullable GatewayServices gateway) {
         this.runtime = runtime;
@@ -109,6 +114,17 @@ public final class PlanExecutor {
     PlanExecutor withDispatch(FragmentDispatch newDispatch) {
         PlanExecutor executor = new PlanExecutor(runtime, gateway);
         executor.dispatch = newDispatch;
+        return executor;
+    }
+
+    /** Returns an executor in which the input of {@code aggregate} passes through the sinks of {@code filter}. */
+    PlanExecutor withAggregateFilter(Aggregate aggregate, UnaryOperator<BatchSink> filter) {
+        PlanExecutor executor = new PlanExecutor(runtime, gateway);
+        executor.peers = peers;
+        executor.fragment = fragment;
+        IdentityHashMap<Aggregate, UnaryOperator<BatchSink>> filters = new IdentityHashMap<>(1);
+        filters.put(aggregate, filter);
+        executor.aggregateFilters = filters::get;
         return executor;
     }
 
@@ -191,9 +207,7 @@ public final class PlanExecutor {
                 KeyColumns keys = KeyColumns.ofInput(PlanNodes.getOutputTypes(distinct.input()), distinct.keyColumns());
                 run.streamInput(distinct.input(), List.of(), output -> new DistinctOnSink(keys, output));
             }
-            case Window window ->
-                new WindowOperator(run.scope().bindNode(window, Window.class), context)
-                        .produceRows(run.getInput(window.input()), run.sinks());
+            case Window window -> executeWindow(run.scope().bindNode(window, Window.class), run);
             case UnionAll union -> union.inputs().forEach(input -> run.streamInput(input, List.of(), output -> output));
             case SetOperation operation ->
                 new SetOperationOperator(operation, context)
@@ -237,9 +251,8 @@ public final class PlanExecutor {
 
     private static void executeProject(Project project, NodeRun run) {
         List<Expression> expressions = project.expressions();
-        List<ColumnFilter> filters = ColumnFilter.remapColumns(
-                run.filters(),
-                column -> expressions.get(column) instanceof ColumnReference reference ? reference.index() : -1);
+        List<ColumnFilter> filters =
+                ColumnFilter.remapColumns(run.filters(), column -> PlanNodes.findInputColumn(project, column));
         run.streamInput(
                 project.input(),
                 filters,
@@ -253,21 +266,59 @@ public final class PlanExecutor {
         GroupLimit limit = findGroupLimit(aggregate);
         SinkPool sinks =
                 new SinkPool(limit == null ? run.sinks() : StreamingSink.mapBatches(run.sinks(), limit::countOutput));
-        MorselSource result = null;
+        PartitionedRows partitions = aggregate.step() == Aggregate.Step.PARTIAL
+                ? null
+                : tryExchangePartitions(aggregate.input(), groupColumns, filters, run);
+        UnaryOperator<BatchSink> inputFilter = aggregateFilters.apply(aggregate);
+        MorselSource result = partitions == null
+                ? null
+                : Aggregations.aggregatePartitions(aggregate, partitions, run.filters(), run.context());
         // Cached partial results ignore the runtime filters, but cost far less than a filtered scan.
-        if (!run.scope().sources().isEmpty() && run.scope().references().isEmpty()) {
+        if (result == null
+                && inputFilter == null
+                && mayUseAggregateCache()
+                && !run.scope().sources().isEmpty()
+                && run.scope().references().isEmpty()) {
             result = Aggregations.tryRunOverScan(aggregate, run.scope().sources(), run.context());
         }
         if (result == null) {
             BlockingOperator operator = Aggregations.create(aggregate, run.context(), sinks);
-            run.getInput(aggregate.input())
-                    .produceRows(
-                            filters,
-                            limit == null ? operator::createSink : () -> limit.sampleInput(operator.createSink()));
+            UnaryOperator<BatchSink> sinkWrapper =
+                    inputFilter != null ? inputFilter : limit != null ? limit::sampleInput : UnaryOperator.identity();
+            getAggregateInput(aggregate, sinks, run)
+                    .produceRows(filters, () -> sinkWrapper.apply(operator.createSink()));
             result = operator.finishInput();
         }
         run.context().runPipeline(result, sinks);
         sinks.finishSinks(run.context());
+    }
+
+    /** The cache would take the second attempt of a query's first run for its second run. */
+    boolean mayUseAggregateCache() {
+        return fragment == null || fragment.maxGroupCount() != Fragment.GROUP_LIMIT_EXCEEDED;
+    }
+
+    /** The only state of a shard key needs no hash table, so the input passes its results to {@code resultSinks} itself. */
+    private RowProducer getAggregateInput(Aggregate aggregate, SinkPool resultSinks, NodeRun run) {
+        ExchangePeers stage = peers;
+        if (stage == null
+                || aggregate.step() != Aggregate.Step.FINAL
+                || !(aggregate.input() instanceof Exchange exchange)
+                || exchange.shardKeyColumns().isEmpty()) {
+            return run.getInput(aggregate.input());
+        }
+        return (filters, sinks) -> {
+            try (NodeContext context = createContext(exchange)) {
+                ExchangeOperator.of(exchange, stage, context)
+                        .separateUniqueRows(
+                                run.getInput(exchange.input()),
+                                filters,
+                                countRows(
+                                        () -> Aggregations.createResultSink(aggregate, context, resultSinks.get()),
+                                        context),
+                                countRows(sinks, context));
+            }
+        };
     }
 
     private @Nullable GroupLimit findGroupLimit(Aggregate aggregate) {
@@ -276,9 +327,66 @@ public final class PlanExecutor {
                 : null;
     }
 
+    private void executeWindow(Window window, NodeRun run) {
+        WindowOperator operator = new WindowOperator(window, run.context());
+        PartitionedRows partitions = tryExchangePartitions(window.input(), window.partitionColumns(), List.of(), run);
+        if (partitions == null) {
+            operator.produceRows(run.getInput(window.input()), run.sinks());
+        } else {
+            operator.produceRows(partitions, run.sinks());
+        }
+    }
+
+    /**
+     * Runs {@code input} into partitions if it is an exchange on {@code groupColumns}, and otherwise returns null. A
+     * projection above the exchange runs before it.
+     */
+    private @Nullable PartitionedRows tryExchangePartitions(
+            PlanNode input, List<Integer> groupColumns, List<ColumnFilter> filters, NodeRun run) {
+        if (peers == null
+                || !((input instanceof Project project ? project.input() : input) instanceof Exchange exchange)) {
+            return null;
+        }
+        List<Integer> exchangedColumns = groupColumns.stream()
+                .map(column -> PlanNodes.findInputColumn(input, column))
+                .toList();
+        if (groupColumns.isEmpty() || !exchangedColumns.equals(exchange.keyColumns())) {
+            return null;
+        }
+        List<DataType> types = PlanNodes.getOutputTypes(input);
+        try (NodeContext context = createContext(exchange)) {
+            if (!ExchangeOperator.of(exchange, peers, context).canSendPartitions()) {
+                return null;
+            }
+            RowProducer rows = run.getInput(exchange.input());
+            PartitionedRows partitions = new ExchangeOperator(
+                            types,
+                            KeyColumns.ofInput(types, groupColumns),
+                            KeyColumns.ofInput(types, List.of()),
+                            peers,
+                            context)
+                    .collectPartitions(
+                            input instanceof Project project
+                                    ? (_, sinks) -> rows.produceRows(
+                                            List.of(),
+                                            () -> new ProjectSink(
+                                                    run.scope()
+                                                            .bindNode(project, Project.class)
+                                                            .expressions(),
+                                                    context.getEvaluationContext(),
+                                                    new SplittingSink(sinks.get())))
+                                    : rows,
+                            filters,
+                            run.context());
+            context.addCounter(PlanStatistics.ROW_COUNT, partitions.countRows());
+            return partitions;
+        }
+    }
+
     private static void executeSort(PlanNode input, List<SortKey> keys, long rowLimit, NodeRun run) {
+        RowProducer topGroups = TopGroups.tryCreate(input, keys, rowLimit, run);
         new SortOperator(PlanNodes.getOutputTypes(input), keys, rowLimit, run.context())
-                .produceRows(run.getInput(input), run.sinks());
+                .produceRows(topGroups == null ? run.getInput(input) : topGroups, run.sinks());
     }
 
     private void executeExchange(Exchange exchange, NodeRun run) {

@@ -147,9 +147,11 @@ final class DateTimeFields {
             if (LongArithmetic.measureBits(input.values(), rowCount) > LongArithmetic.SAFE_BITS) {
                 return general.apply(arguments, rowCount);
             }
-            LongVector unscaled = kind == TypeKind.DATE || field == Field.EPOCH || field.compareTo(Field.MINUTE) < 0
-                    ? RowKernels.mapLongs(input, rowCount, function, scale)
-                    : TimeBuckets.mapTimestamps(input, rowCount, zone, unitMicros, function);
+            LongVector unscaled = field == Field.EPOCH && kind != TypeKind.DATE
+                    ? new LongVector(input.values(), input.nulls(), scale)
+                    : kind == TypeKind.DATE || field.compareTo(Field.MINUTE) < 0
+                            ? RowKernels.mapLongs(input, rowCount, function, scale)
+                            : TimeBuckets.mapTimestamps(input, rowCount, zone, unitMicros, function);
             return isNumeric
                     ? unscaled
                     : RowKernels.mapLongs(

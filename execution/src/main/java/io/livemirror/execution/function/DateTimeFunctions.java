@@ -123,26 +123,14 @@ final class DateTimeFunctions {
                             row -> truncateTimestamp(row.getLong(1), resolveUnit(row.getString(0)), zone), true)
                     .createKernel(call, context);
         }
-        if (unit == TimeUnit.DAY && zone.equals(ZoneOffset.UTC)) {
-            return (arguments, rowCount) -> truncateToUtcDays((LongVector) arguments[1], rowCount);
-        }
+
         LongUnaryOperator function = unit.compareTo(TimeUnit.DAY) < 0
                 ? value -> truncateTimestamp(value, unit, zone)
                 : cacheByLocalDate(unit, zone);
         long unitMicros = unit.compareTo(TimeUnit.DAY) < 0 ? unit.getMicros() : DateTimes.MICROS_PER_DAY;
-        return (arguments, rowCount) ->
-                TimeBuckets.mapTimestamps((LongVector) arguments[1], rowCount, zone, unitMicros, function);
-    }
-
-    /** The most common truncation has its own loop, in which the divisor is a constant. */
-    private static LongVector truncateToUtcDays(LongVector input, int rowCount) {
-        long[] values = input.values();
-        long[] results = new long[rowCount];
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long value = values[rowIndex];
-            results[rowIndex] = DateTimes.isInfinite(value) ? value : value - DateTimes.toTimeOfDay(value);
-        }
-        return new LongVector(results, input.nulls());
+        return (arguments, rowCount) -> unit.compareTo(TimeUnit.DAY) <= 0 && zone instanceof ZoneOffset offset
+                ? TimeBuckets.truncateTimestamps((LongVector) arguments[1], rowCount, offset, unitMicros, function)
+                : TimeBuckets.mapTimestamps((LongVector) arguments[1], rowCount, zone, unitMicros, function);
     }
 
     /** Truncation to a day or more depends only on the local date, so a direct-mapped cache holds recent results. */

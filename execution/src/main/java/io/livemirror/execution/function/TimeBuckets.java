@@ -3,10 +3,12 @@ package io.livemirror.execution.function;
 import io.livemirror.core.type.DateTimes;
 import io.livemirror.core.type.TimeZones;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.LongRange;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.function.LongUnaryOperator;
 
@@ -20,18 +22,11 @@ final class TimeBuckets {
     static LongVector mapTimestamps(
             LongVector input, int rowCount, ZoneId zone, long unitMicros, LongUnaryOperator function) {
         long[] values = input.values();
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        for (int row = 0; row < rowCount; row++) {
-            minimum = Math.min(minimum, values[row]);
-            maximum = Math.max(maximum, values[row]);
-        }
-        // Far from the limits of the type, no function fails for a bucket that has no row.
-        if (minimum < 0
-                || maximum < minimum
-                || maximum > DateTimes.MAX_TIMESTAMP / 2
+        LongRange range = LongRange.ofValues(values, rowCount);
+        long minimum = range.minimum();
+        long maximum = range.maximum();
+        if (!isOrdinary(range, unitMicros)
                 || (maximum - minimum) / unitMicros >= Math.min(rowCount, Batch.TARGET_ROW_COUNT) / MIN_ROWS_PER_BUCKET
-                || unitMicros < DateTimes.MICROS_PER_SECOND
                 || changesOffset(zone, minimum, maximum)) {
             return RowKernels.mapLongs(input, rowCount, function, 0);
         }
@@ -43,14 +38,49 @@ final class TimeBuckets {
         if (bucketResults.length == 1) {
             return new LongVector(Vectors.repeatLong(bucketResults[0], rowCount).values(), input.nulls());
         }
-        // Multiplying by the reciprocal is exact, because the shifted dividend times the shifted divisor is below 2^64.
+
         int shift = Long.numberOfTrailingZeros(unitMicros);
-        long reciprocal = Long.divideUnsigned(-1, unitMicros >> shift) + 1;
+        long reciprocal = computeReciprocal(unitMicros >> shift);
         long[] results = new long[rowCount];
         for (int row = 0; row < rowCount; row++) {
             results[row] = bucketResults[(int) Math.multiplyHigh((values[row] - origin) >> shift, reciprocal)];
         }
         return new LongVector(results, input.nulls());
+    }
+
+    /** Returns the start of each timestamp's unit, which {@code function} computes for unusual ones. */
+    static LongVector truncateTimestamps(
+            LongVector input, int rowCount, ZoneOffset offset, long unitMicros, LongUnaryOperator function) {
+        long[] values = input.values();
+        LongRange range = LongRange.ofValues(values, rowCount);
+        int shift = Long.numberOfTrailingZeros(unitMicros);
+        if (!isOrdinary(range, unitMicros)
+                || (range.maximum() - range.minimum()) >> shift > Long.MAX_VALUE / (unitMicros >> shift)) {
+            return RowKernels.mapLongs(input, rowCount, function, 0);
+        }
+        long origin = function.applyAsLong(range.minimum());
+        long reciprocal = computeReciprocal(unitMicros >> shift);
+        if (range.maximum() - origin < unitMicros) {
+            return new LongVector(Vectors.repeatLong(origin, rowCount).values(), input.nulls());
+        }
+        long[] results = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            results[row] = origin + unitMicros * Math.multiplyHigh((values[row] - origin) >> shift, reciprocal);
+        }
+        return new LongVector(results, input.nulls());
+    }
+
+    /** Far from the limits of the type, no function fails for a bucket that has no row. */
+    private static boolean isOrdinary(LongRange range, long unitMicros) {
+        return range.minimum() >= 0
+                && range.minimum() <= range.maximum()
+                && range.maximum() <= DateTimes.MAX_TIMESTAMP / 2
+                && unitMicros >= DateTimes.MICROS_PER_SECOND;
+    }
+
+    /** Multiplying by the result divides exactly while the dividend times the divisor is below 2^64. */
+    private static long computeReciprocal(long divisor) {
+        return Long.divideUnsigned(-1, divisor) + 1;
     }
 
     private static boolean changesOffset(ZoneId zone, long firstMicros, long lastMicros) {

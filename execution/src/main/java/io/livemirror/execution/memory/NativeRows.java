@@ -1,7 +1,7 @@
 package io.livemirror.execution.memory;
 
 import io.livemirror.core.encoding.Dictionary;
-import io.livemirror.core.encoding.NullFlags;
+import io.livemirror.core.encoding.StringInterner;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
@@ -16,104 +16,82 @@ import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An immutable copy of rows outside the heap, column by column, from which any thread reads ranges. Longs are stored as
- * their difference from the minimum, in 0, 4 or 8 bytes. It is valid until its buffer is closed.
- */
+/** Rows that a {@link RowPacker} has copied outside the heap, from which any thread reads ranges. They are valid until their buffer is closed. */
 public final class NativeRows {
-    private static final long BYTES_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
     private static final long BOOLEANS_OFFSET = UnsafeApi.arrayBaseOffset(boolean[].class);
-    /** The scale of a column of byte strings. */
-    private static final int NO_SCALE = -1;
-
     private static final int MAX_PREFETCHED_BYTES = 1024;
+    private static final int MAX_SHARED_DICTIONARY_SIZE = 4096;
 
-    private final Column[] columns;
+    private final PackedColumn[] columns;
+    private final long[] offsets;
+    private final int rowCount;
     private final long address;
-    private final long byteCount;
+    private final @Nullable SharedCodes[] sharedCodes;
 
     /** The rows from {@code start} to before {@code end}. */
     public record Slice(NativeRows rows, int start, int end) {}
 
-    /** Offsets from the address. The values of strings are their ends in the data, after a leading 0. */
-    private record Column(
-            int scale,
-            int width,
-            long minimum,
-            boolean hasNulls,
-            long valuesOffset,
-            long nullsOffset,
-            long dataOffset,
-            @Nullable Dictionary dictionary) {}
+    /** The code in {@code strings} of each entry of a column's own dictionary. */
+    private record SharedCodes(StringInterner strings, int[] codes) {}
 
-    private NativeRows(Column[] columns, long address, long byteCount) {
+    NativeRows(PackedColumn[] columns, long[] offsets, int rowCount, long address) {
         this.columns = columns;
+        this.offsets = offsets;
+        this.rowCount = rowCount;
         this.address = address;
-        this.byteCount = byteCount;
+        sharedCodes = new SharedCodes[columns.length];
     }
 
-    /** Copies a batch from a {@link BatchBuilder} or a {@link TransferBuffer} in the order of a {@code permutation}, or returns null if memory is short. */
-    public static @Nullable NativeRows tryCopyRows(Batch rows, int[] permutation, NativeBuffer buffer) {
-        int rowCount = rows.rowCount();
-        Column[] columns = new Column[rows.columns().length];
-        long byteCount = 0;
-        for (int index = 0; index < columns.length; index++) {
-            ColumnVector vector = rows.columns()[index];
-            columns[index] = planColumn(vector, rowCount, (byteCount + Long.BYTES - 1) & -Long.BYTES);
-            byteCount = columns[index].dataOffset
-                    + (vector instanceof BytesVector bytes
-                            ? bytes.sumLengths(0, rowCount) + ByteArrays.COPY_PADDING
-                            : 0);
-        }
-        if (!buffer.tryResizeUninitialized(byteCount)) {
-            return null;
-        }
-        NativeRows copy = new NativeRows(columns, buffer.getSegment().address(), byteCount);
-        for (int index = 0; index < columns.length; index++) {
-            copy.writeColumn(columns[index], rows.columns()[index], permutation, rowCount);
-        }
-        return copy;
-    }
-
-    /** Returns the rows of slices that all have the {@linkplain #hasSameRepresentation same representation}, in new arrays. */
-    public static Batch readSlices(List<Slice> slices) {
-        int rowCount = 0;
-        for (Slice slice : slices) {
-            rowCount += slice.end - slice.start;
-            slice.rows.prefetchRows(slice.start, slice.end);
-        }
-        Column[] columns = slices.getFirst().rows.columns;
-        ColumnVector[] vectors = new ColumnVector[columns.length];
-        for (int index = 0; index < vectors.length; index++) {
-            boolean[] nulls = readNulls(slices, index, rowCount);
-            Dictionary dictionary = columns[index].dictionary;
-            vectors[index] = dictionary != null
-                    ? new DictionaryVector(
-                            readCodes(slices, index, rowCount), nulls, dictionary.values(), dictionary.size())
-                    : columns[index].scale == NO_SCALE
-                            ? readStrings(slices, index, rowCount, nulls)
-                            : new LongVector(readLongs(slices, index, rowCount), nulls, columns[index].scale);
-        }
-        return new Batch(vectors, rowCount);
-    }
-
+    /** Returns rows in new arrays. */
     public Batch readRows(int start, int end) {
-        return readSlices(List.of(new Slice(this, start, end)));
+        return new Reader(columns.length).readSlices(List.of(new Slice(this, start, end)));
     }
 
-    public long getByteCount() {
+    /** Returns the bytes that a row takes in a batch without dictionaries, at most. */
+    public long estimateRowBytes() {
+        long byteCount = 1;
+        for (int index = 0; index < columns.length; index++) {
+            Dictionary dictionary = columns[index].dictionary();
+            byteCount += Long.BYTES
+                    + (dictionary == null
+                            ? (offsets[index + 1] - offsets[index] - columns[index].getDataOffset(rowCount))
+                                    / Math.max(1, rowCount)
+                            : Arrays.stream(dictionary.values().lengths(), 0, dictionary.size())
+                                    .max()
+                                    .orElse(0));
+        }
         return byteCount;
+    }
+
+    /** Makes each coded column use its element of {@code dictionaries}, which must be complete before rows are read. */
+    public void shareDictionaries(List<StringInterner> dictionaries) {
+        for (int index = 0; index < columns.length; index++) {
+            Dictionary own = columns[index].dictionary();
+            StringInterner shared = dictionaries.get(index);
+            if (own != null && shared.getSize() < MAX_SHARED_DICTIONARY_SIZE) {
+                int[] codes = new int[own.size()];
+                shared.internRows(own.values(), codes.length, codes);
+                // This updates the dictionary, so that concurrent readers do not.
+                Dictionary _ = shared.getDictionary();
+                sharedCodes[index] = new SharedCodes(shared, codes);
+            }
+        }
     }
 
     /** Returns whether each column has the same kind of vector, scale and dictionary in {@code other}. */
     public boolean hasSameRepresentation(NativeRows other) {
         for (int index = 0; index < columns.length; index++) {
-            if (columns[index].scale != other.columns[index].scale
-                    || !Objects.equals(columns[index].dictionary, other.columns[index].dictionary)) {
+            if (columns[index].scale() != other.columns[index].scale()
+                    || !Objects.equals(findDictionary(index), other.findDictionary(index))) {
                 return false;
             }
         }
         return true;
+    }
+
+    private @Nullable Dictionary findDictionary(int columnIndex) {
+        SharedCodes shared = sharedCodes[columnIndex];
+        return shared == null ? columns[columnIndex].dictionary() : shared.strings.getDictionary();
     }
 
     /** Loads the first cache lines of each column in a short loop, so that the misses of all slices overlap. */
@@ -127,194 +105,200 @@ public final class NativeRows {
         }
     }
 
-    private static Column planColumn(ColumnVector vector, int rowCount, long offset) {
-        int scale = NO_SCALE;
-        Dictionary dictionary = vector instanceof DictionaryVector coded
-                ? new Dictionary(coded.dictionary(), coded.dictionarySize())
-                : null;
-        int width = dictionary == null ? Integer.BYTES : Byte.BYTES;
-        long minimum = Long.MAX_VALUE;
-        if (vector instanceof LongVector longs) {
-            long maximum = Long.MIN_VALUE;
-            long[] values = longs.values();
-            for (int row = 0; row < rowCount; row++) {
-                minimum = Math.min(minimum, values[row]);
-                maximum = Math.max(maximum, values[row]);
-            }
-            scale = longs.scale();
-            width = minimum == maximum
-                    ? 0
-                    : (maximum - minimum) >>> (Integer.SIZE - 1) == 0 ? Integer.BYTES : Long.BYTES;
-        }
-        boolean hasNulls = vector.nulls() != null;
-        long nullsOffset = offset + (rowCount + 1L) * width;
-        return new Column(
-                scale,
-                width,
-                minimum,
-                hasNulls,
-                offset,
-                nullsOffset,
-                nullsOffset + (hasNulls ? rowCount : 0),
-                dictionary);
+    private long getValueAddress(int columnIndex, int row) {
+        return address + offsets[columnIndex] + (long) row * columns[columnIndex].width();
     }
 
-    private void writeColumn(Column column, ColumnVector vector, int[] permutation, int rowCount) {
-        boolean[] nulls = vector.nulls();
-        for (int row = 0; nulls != null && row < rowCount; row++) {
-            UnsafeApi.putByte(
-                    address + column.nullsOffset + row, (byte) (1 - NullFlags.countPresent(nulls, permutation[row])));
-        }
-        if (vector instanceof LongVector longs) {
-            writeLongs(column, longs.values(), permutation, rowCount);
-        } else if (vector instanceof DictionaryVector coded) {
-            writeCodes(address + column.valuesOffset, coded.codes(), permutation, rowCount);
-        } else {
-            writeStrings(column, (BytesVector) vector, permutation, rowCount);
-        }
+    private int getStringStart(int columnIndex, int row) {
+        return columns[columnIndex].width() == 0
+                ? row * (int) columns[columnIndex].minimum()
+                : UnsafeApi.getInt(getValueAddress(columnIndex, row));
     }
 
-    private static void writeCodes(long target, int[] codes, int[] permutation, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            UnsafeApi.putByte(target + row, (byte) codes[permutation[row]]);
-        }
-    }
-
-    private void writeLongs(Column column, long[] values, int[] permutation, int rowCount) {
-        long target = address + column.valuesOffset;
-        long minimum = column.minimum;
-        if (column.width == Integer.BYTES) {
-            for (int row = 0; row < rowCount; row++) {
-                UnsafeApi.putInt(target + (long) row * Integer.BYTES, (int) (values[permutation[row]] - minimum));
-            }
-        } else if (column.width == Long.BYTES) {
-            for (int row = 0; row < rowCount; row++) {
-                UnsafeApi.putLong(target + (long) row * Long.BYTES, values[permutation[row]] - minimum);
-            }
-        }
-    }
-
-    private void writeStrings(Column column, BytesVector strings, int[] permutation, int rowCount) {
-        byte[] data = strings.data();
-        int[] starts = strings.starts();
-        int[] lengths = strings.lengths();
-        long endsAddress = address + column.valuesOffset;
-        long dataAddress = address + column.dataOffset;
-        int end = 0;
-        UnsafeApi.putInt(endsAddress, 0);
-        for (int row = 0; row < rowCount; row++) {
-            int length = lengths[permutation[row]];
-            int start = Objects.checkFromIndexSize(starts[permutation[row]], length, data.length);
-            if (length <= ByteArrays.COPY_PADDING && start <= data.length - ByteArrays.COPY_PADDING) {
-                UnsafeApi.putLong(dataAddress + end, ByteArrays.getLong(data, start));
-                UnsafeApi.putLong(dataAddress + end + Long.BYTES, ByteArrays.getLong(data, start + Long.BYTES));
-            } else {
-                UnsafeApi.copyMemory(data, BYTES_OFFSET + start, null, dataAddress + end, length);
-            }
-            end += length;
-            UnsafeApi.putInt(endsAddress + (row + 1L) * Integer.BYTES, end);
-        }
-    }
-
-    private static boolean @Nullable [] readNulls(List<Slice> slices, int columnIndex, int rowCount) {
-        boolean[] nulls = null;
-        int firstRow = 0;
-        for (Slice slice : slices) {
-            Column column = slice.rows.columns[columnIndex];
-            if (column.hasNulls) {
-                nulls = nulls == null ? new boolean[rowCount] : nulls;
-                UnsafeApi.copyMemory(
-                        null,
-                        slice.rows.address + column.nullsOffset + slice.start,
-                        nulls,
-                        BOOLEANS_OFFSET + firstRow,
-                        slice.end - slice.start);
-            }
-            firstRow += slice.end - slice.start;
-        }
-        return nulls;
-    }
-
-    private static int[] readCodes(List<Slice> slices, int columnIndex, int rowCount) {
-        int[] codes = new int[rowCount];
-        int firstRow = 0;
-        for (Slice slice : slices) {
-            long source = slice.rows.getValueAddress(columnIndex, slice.start);
-            int count = slice.end - slice.start;
-            for (int row = 0; row < count; row++) {
-                codes[firstRow + row] = UnsafeApi.getByte(source + row) & 0xFF;
-            }
-            firstRow += count;
-        }
-        return codes;
-    }
-
-    private static long[] readLongs(List<Slice> slices, int columnIndex, int rowCount) {
-        long[] values = new long[rowCount];
-        int firstRow = 0;
-        for (Slice slice : slices) {
-            Column column = slice.rows.columns[columnIndex];
-            long source = slice.rows.getValueAddress(columnIndex, slice.start);
-            long minimum = column.minimum;
-            int count = slice.end - slice.start;
-            if (column.width == 0) {
-                Arrays.fill(values, firstRow, firstRow + count, minimum);
-            } else if (column.width == Integer.BYTES) {
+    private void copyLongs(int columnIndex, int start, int count, long[] values, int firstRow) {
+        long source = getValueAddress(columnIndex, start);
+        long minimum = columns[columnIndex].minimum();
+        switch (columns[columnIndex].width()) {
+            case 0 -> Arrays.fill(values, firstRow, firstRow + count, minimum);
+            case Byte.BYTES -> {
                 for (int row = 0; row < count; row++) {
-                    values[firstRow + row] = minimum + UnsafeApi.getInt(source + (long) row * Integer.BYTES);
+                    values[firstRow + row] = minimum + (UnsafeApi.getByte(source + row) & 0xFF);
                 }
-            } else {
+            }
+            case Short.BYTES -> {
+                for (int row = 0; row < count; row++) {
+                    values[firstRow + row] = minimum + (UnsafeApi.getShort(source + (long) row * Short.BYTES) & 0xFFFF);
+                }
+            }
+            case Integer.BYTES -> {
+                for (int row = 0; row < count; row++) {
+                    values[firstRow + row] =
+                            minimum + Integer.toUnsignedLong(UnsafeApi.getInt(source + (long) row * Integer.BYTES));
+                }
+            }
+            default -> {
                 for (int row = 0; row < count; row++) {
                     values[firstRow + row] = minimum + UnsafeApi.getLong(source + (long) row * Long.BYTES);
                 }
             }
-            firstRow += count;
         }
-        return values;
     }
 
-    private static BytesVector readStrings(
-            List<Slice> slices, int columnIndex, int rowCount, boolean @Nullable [] nulls) {
-        long dataLength = 0;
-        for (Slice slice : slices) {
-            dataLength += slice.rows.getStringStart(columnIndex, slice.end)
-                    - slice.rows.getStringStart(columnIndex, slice.start);
+    private void copyCodes(int columnIndex, int start, int count, int[] codes, int firstRow) {
+        long source = getValueAddress(columnIndex, start);
+        SharedCodes shared = sharedCodes[columnIndex];
+        for (int row = 0; row < count; row++) {
+            int code = UnsafeApi.getByte(source + row) & 0xFF;
+            codes[firstRow + row] = shared == null ? code : shared.codes[code];
         }
-        ThreadBudget.reserveForVector(dataLength, 1);
-        byte[] data = new byte[Math.toIntExact(dataLength + ByteArrays.COPY_PADDING)];
-        int[] starts = new int[rowCount];
-        int[] lengths = new int[rowCount];
-        int firstRow = 0;
-        int position = 0;
-        for (Slice slice : slices) {
-            NativeRows rows = slice.rows;
-            long source = rows.getValueAddress(columnIndex, slice.start);
-            int sliceStart = UnsafeApi.getInt(source);
-            int start = sliceStart;
-            int count = slice.end - slice.start;
+    }
+
+    /** Copies strings to {@code position} of the target's data, and returns their end there. */
+    private int copyStrings(int columnIndex, int start, int count, BytesVector target, int firstRow, int position) {
+        PackedColumn column = columns[columnIndex];
+        int[] starts = target.starts();
+        int[] lengths = target.lengths();
+        int dataStart = getStringStart(columnIndex, start);
+        if (column.width() == 0) {
+            int length = (int) column.minimum();
+            Arrays.fill(lengths, firstRow, firstRow + count, length);
             for (int row = 0; row < count; row++) {
-                int end = UnsafeApi.getInt(source + (row + 1L) * Integer.BYTES);
-                starts[firstRow + row] = position + start - sliceStart;
-                lengths[firstRow + row] = end - start;
-                start = end;
+                starts[firstRow + row] = position + row * length;
             }
-            UnsafeApi.copyMemory(
-                    null,
-                    rows.address + rows.columns[columnIndex].dataOffset + sliceStart,
-                    data,
-                    BYTES_OFFSET + position,
-                    start - sliceStart);
-            position += start - sliceStart;
-            firstRow += count;
+        } else {
+            long source = getValueAddress(columnIndex, start + 1);
+            for (int row = 0, previousEnd = dataStart; row < count; row++) {
+                int end = UnsafeApi.getInt(source + (long) row * Integer.BYTES);
+                starts[firstRow + row] = position + previousEnd - dataStart;
+                lengths[firstRow + row] = end - previousEnd;
+                previousEnd = end;
+            }
         }
-        return new BytesVector(data, starts, lengths, nulls);
+        int byteCount = getStringStart(columnIndex, start + count) - dataStart;
+        Objects.checkFromIndexSize(position, byteCount, target.data().length);
+        UnsafeApi.copyMemory(
+                null,
+                getValueAddress(columnIndex, 0) + column.getDataOffset(rowCount) + dataStart,
+                target.data(),
+                PackedColumn.BYTES_OFFSET + position,
+                byteCount);
+        return position + byteCount;
     }
 
-    private int getStringStart(int columnIndex, int row) {
-        return UnsafeApi.getInt(getValueAddress(columnIndex, row));
-    }
+    /** One thread's arrays. A batch is valid until the next one is read. */
+    public static final class Reader {
+        private final long[][] longs;
+        private final int[][] starts;
+        private final int[][] lengths;
+        private final byte[][] data;
 
-    private long getValueAddress(int columnIndex, int row) {
-        return address + columns[columnIndex].valuesOffset + (long) row * columns[columnIndex].width;
+        public Reader(int columnCount) {
+            longs = new long[columnCount][0];
+            starts = new int[columnCount][0];
+            lengths = new int[columnCount][0];
+            data = new byte[columnCount][0];
+        }
+
+        /** Returns the rows of slices that all have the {@linkplain #hasSameRepresentation same representation}. */
+        public Batch readSlices(List<Slice> slices) {
+            int rowCount = 0;
+            for (Slice slice : slices) {
+                rowCount += slice.end - slice.start;
+                slice.rows.prefetchRows(slice.start, slice.end);
+            }
+            NativeRows first = slices.getFirst().rows;
+            ColumnVector[] vectors = new ColumnVector[longs.length];
+            for (int index = 0; index < vectors.length; index++) {
+                boolean[] nulls = readNulls(slices, index, rowCount);
+                Dictionary dictionary = first.findDictionary(index);
+                int scale = first.columns[index].scale();
+                vectors[index] = dictionary != null
+                        ? new DictionaryVector(
+                                readCodes(slices, index, rowCount), nulls, dictionary.values(), dictionary.size())
+                        : scale == PackedColumn.NO_SCALE
+                                ? readStrings(slices, index, rowCount, nulls)
+                                : new LongVector(readLongs(slices, index, rowCount), nulls, scale);
+            }
+            return new Batch(vectors, rowCount);
+        }
+
+        private static boolean @Nullable [] readNulls(List<Slice> slices, int columnIndex, int rowCount) {
+            boolean[] nulls = null;
+            int firstRow = 0;
+            for (Slice slice : slices) {
+                PackedColumn column = slice.rows.columns[columnIndex];
+                if (column.hasNulls()) {
+                    nulls = nulls == null ? new boolean[rowCount] : nulls;
+                    UnsafeApi.copyMemory(
+                            null,
+                            slice.rows.getValueAddress(columnIndex, 0)
+                                    + column.getNullsOffset(slice.rows.rowCount)
+                                    + slice.start,
+                            nulls,
+                            BOOLEANS_OFFSET + firstRow,
+                            slice.end - slice.start);
+                }
+                firstRow += slice.end - slice.start;
+            }
+            return nulls;
+        }
+
+        private int[] readCodes(List<Slice> slices, int columnIndex, int rowCount) {
+            int[] codes = reserveInts(starts, columnIndex, rowCount);
+            int firstRow = 0;
+            for (Slice slice : slices) {
+                slice.rows.copyCodes(columnIndex, slice.start, slice.end - slice.start, codes, firstRow);
+                firstRow += slice.end - slice.start;
+            }
+            return codes;
+        }
+
+        private long[] readLongs(List<Slice> slices, int columnIndex, int rowCount) {
+            if (longs[columnIndex].length < rowCount) {
+                longs[columnIndex] = new long[computeLength(longs[columnIndex].length, rowCount)];
+            }
+            int firstRow = 0;
+            for (Slice slice : slices) {
+                slice.rows.copyLongs(columnIndex, slice.start, slice.end - slice.start, longs[columnIndex], firstRow);
+                firstRow += slice.end - slice.start;
+            }
+            return longs[columnIndex];
+        }
+
+        private BytesVector readStrings(List<Slice> slices, int columnIndex, int rowCount, boolean @Nullable [] nulls) {
+            long dataLength = ByteArrays.COPY_PADDING;
+            for (Slice slice : slices) {
+                dataLength += slice.rows.getStringStart(columnIndex, slice.end)
+                        - slice.rows.getStringStart(columnIndex, slice.start);
+            }
+            if (data[columnIndex].length < dataLength) {
+                ThreadBudget.reserveForVector(dataLength, 1);
+                data[columnIndex] = new byte[computeLength(data[columnIndex].length, Math.toIntExact(dataLength))];
+            }
+            BytesVector strings = new BytesVector(
+                    data[columnIndex],
+                    reserveInts(starts, columnIndex, rowCount),
+                    reserveInts(lengths, columnIndex, rowCount),
+                    nulls);
+            int firstRow = 0;
+            int position = 0;
+            for (Slice slice : slices) {
+                position = slice.rows.copyStrings(
+                        columnIndex, slice.start, slice.end - slice.start, strings, firstRow, position);
+                firstRow += slice.end - slice.start;
+            }
+            return strings;
+        }
+
+        private static int[] reserveInts(int[][] arrays, int index, int length) {
+            if (arrays[index].length < length) {
+                arrays[index] = new int[computeLength(arrays[index].length, length)];
+            }
+            return arrays[index];
+        }
+
+        private static int computeLength(int currentLength, int requiredLength) {
+            return Math.max(requiredLength, currentLength + currentLength / 4);
+        }
     }
 }

@@ -57,7 +57,11 @@ public final class SpillFile implements AutoCloseable {
 
     /** Writes {@code batch} and returns its index. */
     public int appendBatch(Batch batch) {
-        byte[] content = BatchCodec.encodeBatch(batch, 0);
+        return appendBytes(BatchCodec.encodeBatch(batch, 0));
+    }
+
+    /** Writes a batch in any encoding, and returns its index for {@link #readBytes}. */
+    public int appendBytes(byte[] content) {
         int checksum = Checksums.computeChecksum(content);
         long position;
         int batchIndex;
@@ -82,6 +86,10 @@ public final class SpillFile implements AutoCloseable {
 
     /** Returns a batch that the caller owns. */
     public Batch readBatch(int batchIndex) {
+        return BatchCodec.decodeBatch(ByteBuffer.wrap(readBytes(batchIndex)));
+    }
+
+    public byte[] readBytes(int batchIndex) {
         Extent extent;
         synchronized (extents) {
             extent = extents.get(batchIndex);
@@ -103,7 +111,7 @@ public final class SpillFile implements AutoCloseable {
                     SqlState.DATA_CORRUPTED,
                     "wrong checksum at position=%d of a spill file in %s".formatted(extent.position(), directory));
         }
-        return BatchCodec.decodeBatch(ByteBuffer.wrap(content));
+        return content;
     }
 
     public int getBatchCount() {

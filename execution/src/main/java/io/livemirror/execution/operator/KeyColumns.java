@@ -40,6 +40,11 @@ public record KeyColumns(List<Integer> columns, List<DataType> keyTypes) {
 
     /** Returns a hash of each row's keys. It differs from that of {@link #computeKeys}, whose keys also keep the order. */
     public long[] computeHashes(Batch batch) {
+        return computeHashes(batch, new long[batch.rowCount()]);
+    }
+
+    /** Returns the same hashes in {@code buffer}, or in a new array if that is too short. */
+    public long[] computeHashes(Batch batch, long[] buffer) {
         ColumnVector[] keys = new ColumnVector[columns.size()];
         for (int index = 0; index < keys.length; index++) {
             DataType type = ValueOrder.getEqualityType(keyTypes.get(index));
@@ -48,8 +53,8 @@ public record KeyColumns(List<Integer> columns, List<DataType> keyTypes) {
                     ? NumericVectors.toEqualityKeys(vector, batch.rowCount(), Arrays::hashCode)
                     : ValueOrder.toKeyVector(type, vector, batch.rowCount());
         }
-        long[] hashes = new long[batch.rowCount()];
-        KeyHashes.hashRows(keys, hashes.length, hashes);
+        long[] hashes = buffer.length < batch.rowCount() ? new long[batch.rowCount()] : buffer;
+        KeyHashes.hashRows(keys, batch.rowCount(), hashes);
         return hashes;
     }
 

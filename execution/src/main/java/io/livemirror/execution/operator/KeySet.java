@@ -114,11 +114,16 @@ public final class KeySet implements ValueFilter {
 
     private int filterValues(long[] values, int count, int[] selection) {
         int selectedCount = selectMembers(values, count, selection);
+        recordTests(count, selectedCount);
+        return selectedCount;
+    }
+
+    /** Records that {@code selectedCount} of {@code count} values were members. */
+    public void recordTests(int count, int selectedCount) {
         if (testedCount < SAMPLED_VALUE_COUNT) {
             testedCount += count;
             acceptedCount += selectedCount;
         }
-        return selectedCount;
     }
 
     public boolean isExact() {
@@ -164,6 +169,17 @@ public final class KeySet implements ValueFilter {
 
     /** Adds the keys from {@code start} to before {@code end}, atomically if the set {@code isShared} between threads. */
     public void addKeys(long[] keys, boolean @Nullable [] excluded, int start, int end, boolean isShared) {
+        addKeys(keys, excluded, start, end, isShared, null);
+    }
+
+    /** Also adds each key that this set already has to {@code repeatedKeys}, a set of the same layout. */
+    public void addKeys(
+            long[] keys,
+            boolean @Nullable [] excluded,
+            int start,
+            int end,
+            boolean isShared,
+            @Nullable KeySet repeatedKeys) {
         // Consecutive keys often share a word, which then takes one atomic operation.
         int pendingIndex = 0;
         long pendingBits = 0;
@@ -174,20 +190,28 @@ public final class KeySet implements ValueFilter {
             long position = isExact ? keys[row] - minimum : hashKey(keys[row]);
             int wordIndex = isExact ? (int) (position >>> 6) : (int) (position >>> getBloomIndexShift());
             if (wordIndex != pendingIndex) {
-                setBits(pendingIndex, pendingBits, isShared);
+                setBits(pendingIndex, pendingBits, isShared, repeatedKeys);
                 pendingIndex = wordIndex;
                 pendingBits = 0;
             }
-            pendingBits |= isExact ? 1L << position : computeBloomMask(position);
+            long bits = isExact ? 1L << position : computeBloomMask(position);
+            if (repeatedKeys != null && (pendingBits & bits) != 0) {
+                repeatedKeys.setBits(wordIndex, pendingBits & bits, isShared, null);
+            }
+            pendingBits |= bits;
         }
-        setBits(pendingIndex, pendingBits, isShared);
+        setBits(pendingIndex, pendingBits, isShared, repeatedKeys);
     }
 
-    private void setBits(int wordIndex, long bits, boolean isShared) {
+    private void setBits(int wordIndex, long bits, boolean isShared, @Nullable KeySet repeatedKeys) {
+        long previous = words[wordIndex];
         if (!isShared) {
-            words[wordIndex] |= bits;
-        } else if ((words[wordIndex] & bits) != bits) {
-            long _ = (long) WORDS.getAndBitwiseOr(words, wordIndex, bits);
+            words[wordIndex] = previous | bits;
+        } else if ((previous & bits) != bits) {
+            previous = (long) WORDS.getAndBitwiseOr(words, wordIndex, bits);
+        }
+        if (repeatedKeys != null && (previous & bits) != 0) {
+            repeatedKeys.setBits(wordIndex, previous & bits, isShared, null);
         }
     }
 

@@ -2,12 +2,16 @@ package io.livemirror.execution.operator;
 
 import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.SpillFile;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowBuffer implements AutoCloseable {
     /** An operator holds up to this much without a reservation, so that small inputs never go to disk. */
     public static final long UNRESERVED_BYTES = 128 << 10;
+
+    private static final int MIN_UNMERGED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
+    private static final int MAX_KEPT_DICTIONARY_BYTES = 16 << 10;
 
     private final List<DataType> types;
     private final OperatorContext context;
@@ -49,6 +56,12 @@ public final class RowBuffer implements AutoCloseable {
                 if (batch.rowCount() == 0) {
                     return;
                 }
+                if (batch.rowCount() >= MIN_UNMERGED_ROW_COUNT
+                        && Arrays.stream(batch.columns()).anyMatch(RowBuffer::hasSmallDictionary)) {
+                    finish();
+                    addCodedCopy(batch);
+                    return;
+                }
                 if (builder == null) {
                     builder = new BatchBuilder(types, batch.rowCount());
                 }
@@ -67,6 +80,40 @@ public final class RowBuffer implements AutoCloseable {
                 }
             }
         };
+    }
+
+    private static boolean hasSmallDictionary(ColumnVector vector) {
+        return vector instanceof DictionaryVector coded
+                && coded.dictionary().data().length <= MAX_KEPT_DICTIONARY_BYTES
+                && coded.hasSmallDictionary();
+    }
+
+    /** Copies a batch, but shares its small dictionaries, which are immutable. */
+    private void addCodedCopy(Batch batch) {
+        int count = batch.rowCount();
+        ColumnVector[] columns = new ColumnVector[types.size()];
+        long byteCount = 0;
+        for (int index = 0; index < columns.length; index++) {
+            if (batch.columns()[index] instanceof DictionaryVector coded
+                    && hasSmallDictionary(coded)
+                    && types.get(index).kind() != TypeKind.NUMERIC) {
+                boolean[] nulls = coded.nulls();
+                columns[index] = new DictionaryVector(
+                        Arrays.copyOf(coded.codes(), count),
+                        nulls == null ? null : Arrays.copyOf(nulls, count),
+                        coded.dictionary(),
+                        coded.dictionarySize());
+                // A consumer reserves this size for a copy, which may be flat.
+                byteCount +=
+                        Vectors.measureVector(coded, count) + coded.dictionary().data().length;
+            } else {
+                VectorBuilder builder = new VectorBuilder(types.get(index), count);
+                builder.appendAll(batch.columns()[index], count);
+                columns[index] = builder.build();
+                byteCount += builder.getRetainedBytes();
+            }
+        }
+        addBatch(new Batch(columns, count), byteCount);
     }
 
     /** Adds a batch of {@code byteCount} heap bytes without copying it. */
@@ -117,14 +164,10 @@ public final class RowBuffer implements AutoCloseable {
         List<Batch> parts =
                 IntStream.range(0, batchCount).mapToObj(this::readBatch).toList();
         ColumnVector[] columns = new ColumnVector[types.size()];
-        context.runInParallel(columns.length, column -> {
-            VectorBuilder builder = new VectorBuilder(types.get(column), totalRowCount);
-            for (Batch part : parts) {
-                builder.appendAll(part.columns()[column], part.rowCount());
-                context.yieldToScheduler();
-            }
-            columns[column] = builder.build();
-        });
+        context.runInParallel(
+                columns.length,
+                column -> columns[column] =
+                        new ColumnConcatenation(parts, column, context).concatenateColumn(types.get(column)));
         return new Batch(columns, totalRowCount);
     }
 

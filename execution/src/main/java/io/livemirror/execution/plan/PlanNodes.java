@@ -137,6 +137,15 @@ public final class PlanNodes {
         return types;
     }
 
+    /** Returns the input column that a projection outputs as {@code column}, or -1 if it is computed. For any other node it returns {@code column}. */
+    public static int findInputColumn(PlanNode node, int column) {
+        return !(node instanceof Project project)
+                ? column
+                : project.expressions().get(column) instanceof Expression.ColumnReference reference
+                        ? reference.index()
+                        : -1;
+    }
+
     public static List<DataType> selectTypes(List<DataType> types, List<Integer> columns) {
         return columns.stream().map(types::get).toList();
     }

@@ -3,6 +3,7 @@ package io.livemirror.execution.scan;
 import static io.livemirror.core.encoding.EncodedColumn.BLOCK_ROW_COUNT;
 import static io.livemirror.core.encoding.EncodedColumn.BLOCK_SHIFT;
 
+import io.livemirror.core.encoding.BitmapFilter;
 import io.livemirror.core.encoding.BlockSelection;
 import io.livemirror.core.encoding.ColumnBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
@@ -17,6 +18,7 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.KeySet;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.PlanNode.TableScan;
@@ -272,13 +274,21 @@ public final class RowGroupScanner {
         if (test == null || !canApply(filter, column.getBlockStatistics(blockIndex))) {
             return;
         }
+        int count = selection.getCount();
+        if (filter.values() instanceof KeySet keys
+                && keys.isExact()
+                && new BitmapFilter(keys.getWords(), keys.getMinimum())
+                        .tryFilterBlock(column.getBlock(blockIndex), selection)) {
+            keys.recordTests(count, selection.getCount());
+            return;
+        }
         if (positions.length == 0) {
             positions = new int[BLOCK_ROW_COUNT];
         }
         longBuffer.reset();
         column.getBlock(blockIndex).decodeSelected(selection, longBuffer);
         long[] values = ((LongVector) longBuffer.toVector()).values();
-        selection.retainPositions(positions, test.filterValues(values, selection.getCount(), positions));
+        selection.retainPositions(positions, test.filterValues(values, count, positions));
     }
 
     private static boolean canApply(ColumnFilter filter, ColumnStatistics statistics) {

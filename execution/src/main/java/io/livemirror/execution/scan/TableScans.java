@@ -48,6 +48,32 @@ public final class TableScans implements MorselSource {
         return new TableScans(scan, sources, runtimeFilters, context);
     }
 
+    /** Returns a scan of at most {@code maxBlockCount} evenly spread blocks, and of at most one in {@code minInterval}. */
+    public static MorselSource openSample(
+            TableScan scan, List<PinnedSource> sources, int maxBlockCount, int minInterval, OperatorContext context) {
+        TableScans sample = new TableScans(scan, sources, List.of(), context);
+        sample.morsels.clear();
+        long blockCount = sample.rowGroups.stream()
+                .mapToLong(rowGroup -> EncodedColumn.countBlocks(rowGroup.toRow))
+                .sum();
+        long interval = Math.max(minInterval, Math.ceilDiv(blockCount, maxBlockCount));
+        long blockIndex = interval - 1;
+        for (Morsel rowGroup : sample.rowGroups) {
+            for (; blockIndex < EncodedColumn.countBlocks(rowGroup.toRow); blockIndex += interval) {
+                int fromRow = (int) blockIndex * EncodedColumn.BLOCK_ROW_COUNT;
+                // With the index after the last row group, nothing is read ahead.
+                sample.morsels.add(new Morsel(
+                        sample.rowGroups.size(),
+                        rowGroup.source,
+                        rowGroup.view,
+                        fromRow,
+                        Math.min(rowGroup.toRow, fromRow + EncodedColumn.BLOCK_ROW_COUNT)));
+            }
+            blockIndex -= EncodedColumn.countBlocks(rowGroup.toRow);
+        }
+        return sample;
+    }
+
     /** Returns whether the scan's filter names primary keys, so that the index selects its row groups. */
     public static boolean isKeyLookup(TableScan scan) {
         return KeyLookups.findKeys(scan) != null;

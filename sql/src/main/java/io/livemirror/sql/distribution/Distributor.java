@@ -1,5 +1,6 @@
 package io.livemirror.sql.distribution;
 
+import io.livemirror.execution.aggregate.AggregateFunctions;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
@@ -186,7 +187,11 @@ public final class Distributor {
 
         Aggregate twoPhase = new Aggregate(aggregate.keys(), aggregate.calls(), true);
         long maxGroupCount = minExchangeRowCount / GATHERED_ROW_DIVISOR;
-        if (keys.isEmpty() || !isLarge(rows) || estimator.findMaxGroupCount(keys) <= (double) maxGroupCount) {
+        if (keys.isEmpty()
+                || !isLarge(rows)
+                || (estimator.findMaxGroupCount(keys) <= (double) maxGroupCount
+                        && aggregate.calls().stream()
+                                .noneMatch(call -> AggregateFunctions.hasLargeState(call.name())))) {
             return RowDistribution.ofGateway(LogicalNode.of(twoPhase, gatherRows(input)));
         }
         Exchange exchange = new Exchange(keys, input.nodeKeys().findShardKey(keys), maxGroupCount, 0);

@@ -22,6 +22,10 @@ import java.util.function.Function;
 record FilterSelectivity(Function<Expression, ColumnEstimate> columns) {
     /** A column without statistics that is compared with a constant is usually a category. */
     private static final double DEFAULT_CATEGORY_COUNT = 20;
+    /** Too low an estimate for a large table makes it the hash table of a join, which costs more than the opposite error. */
+    private static final double LARGE_TABLE_CATEGORY_COUNT = 5;
+
+    private static final double MIN_LARGE_ROW_COUNT = 1_000_000;
 
     private static final double RANGE_SELECTIVITY = 1 / 3.0;
     private static final double PATTERN_SELECTIVITY = 0.05;
@@ -71,7 +75,12 @@ record FilterSelectivity(Function<Expression, ColumnEstimate> columns) {
     }
 
     private double estimateEquality(Expression operand) {
-        return 1 / columns.apply(operand).getDistinctCount(DEFAULT_CATEGORY_COUNT);
+        ColumnEstimate column = columns.apply(operand);
+        return 1
+                / column.getDistinctCount(
+                        column.tableRowCount() >= MIN_LARGE_ROW_COUNT
+                                ? LARGE_TABLE_CATEGORY_COUNT
+                                : DEFAULT_CATEGORY_COUNT);
     }
 
     /** Returns the fraction of a column's range that an inequality with a literal keeps, or NaN if it is unknown. */

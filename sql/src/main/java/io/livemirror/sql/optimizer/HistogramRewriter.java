@@ -1,6 +1,7 @@
 package io.livemirror.sql.optimizer;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Literal;
@@ -12,12 +13,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes {@code count(DISTINCT)} and percentiles of an integer column with a small range from the count of each value.
- * That is exact whatever the values are; outdated statistics only make it slower.
+ * Computes percentiles of numbers and times, and {@code count(DISTINCT)} of an integer column with a small range, from lists
+ * of each group's values. That is exact whatever the values are; outdated statistics only make it slower.
  */
 final class HistogramRewriter {
-    /** The counts of one group then fit the processor's cache. */
-    private static final int MAX_RANGE = 1 << 18;
+    /** The bitmap of one group then takes at most 4 MiB. */
+    private static final int MAX_RANGE = 1 << 25;
+    /** The values of a numeric type with at most this precision and scale seldom exceed a long. */
+    private static final int MAX_PRECISION = 38;
+
+    private static final int MAX_SCALE = 8;
 
     private HistogramRewriter() {}
 
@@ -55,12 +60,18 @@ final class HistogramRewriter {
             return null;
         }
         List<Expression> arguments = new ArrayList<>(call.arguments());
-        if (call.name().equals("percentile_cont") && arguments.getFirst() instanceof Expression.Cast cast) {
+        if (call.name().equals("percentile_cont")
+                && arguments.getFirst() instanceof Expression.Cast cast
+                && cast.type().equals(DataType.DOUBLE)
+                && cast.operand().type().kind().isInteger()) {
             arguments.set(0, cast.operand());
         }
-        return arguments.getFirst() instanceof ColumnReference column
+        boolean hasLongValues = call.isCount()
+                ? arguments.getFirst() instanceof ColumnReference column
                         && column.type().kind().isInteger()
                         && estimator.findRangeSize(column) <= MAX_RANGE
+                : hasLongOrder(arguments.getFirst().type());
+        return hasLongValues
                 ? new AggregateInvocation(
                         call.column(), "histogram_" + call.name(), arguments, false, call.filter(), List.of())
                 : null;
@@ -72,5 +83,18 @@ final class HistogramRewriter {
                 && literal.type().equals(DataType.DOUBLE)
                 && Double.longBitsToDouble(literal.longValue()) >= 0
                 && Double.longBitsToDouble(literal.longValue()) <= 1;
+    }
+
+    private static boolean hasLongOrder(DataType type) {
+        return switch (type.kind()) {
+            case DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
+            case NUMERIC ->
+                type.getPhysicalType() == PhysicalType.LONG
+                        || (type.precision() != DataType.UNSPECIFIED
+                                && type.precision() <= MAX_PRECISION
+                                && type.scale() >= 0
+                                && type.scale() <= MAX_SCALE);
+            default -> type.kind().isInteger();
+        };
     }
 }

@@ -107,7 +107,7 @@ public final class ExchangeJoin {
             KeyColumns column = new KeyColumns(List.of(key.rightColumn()), List.of(keyType));
             SharedKeys keys = column.equals(rightExchange.shardKeys())
                     ? owners
-                    : SharedKeys.tryShare(rows, column, MAX_FILTER_BYTES, 0, peers, context);
+                    : SharedKeys.tryShare(rows, column, MAX_FILTER_BYTES, 0, false, peers, context);
             if (keys != null) {
                 filters.add(new ColumnFilter(key.leftColumn(), keys.getAllKeys()));
             }

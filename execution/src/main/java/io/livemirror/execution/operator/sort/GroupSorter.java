@@ -13,7 +13,6 @@ import io.livemirror.execution.operator.SinkPool;
 import io.livemirror.execution.plan.SortKey;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Sorts the rows of each group, in no order of the groups. It divides them by the hash of the group keys and sorts each
@@ -57,10 +56,15 @@ public final class GroupSorter {
                 .toList();
         PartitionedRows rows = new PartitionedRows(inputTypes, KeyColumns.ofInput(inputTypes, groupColumns), context);
         input.produceRows(List.of(), rows::createWriter);
+        produceGroups(rows, sinkFactory);
+    }
+
+    /** The same for {@code rows} whose partitions each have whole groups. */
+    public void produceGroups(PartitionedRows rows, Supplier<BatchSink> sinkFactory) {
         int partitionCount = rows.getPartitionCount();
         SinkPool sinks = new SinkPool(sinkFactory);
         boolean[] isSorted = new boolean[partitionCount];
-        if (IntStream.range(0, partitionCount).mapToLong(rows::getRowCount).sum() >= MIN_PARTITIONED_ROW_COUNT) {
+        if (rows.countRows() >= MIN_PARTITIONED_ROW_COUNT) {
             List<Integer> indexes = rows.listPartitionsBySize();
             long maxSerialBytes = Math.max(
                     MIN_DOMINANT_BYTES,

@@ -9,7 +9,9 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.NativeArena;
 import io.livemirror.execution.memory.NativeRows;
+import io.livemirror.execution.memory.RowPacker;
 import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
@@ -223,7 +225,8 @@ public final class SortOperator {
             Batch indexRows = IndexedRun.selectIndexRows(batch, sortedRows);
             MemoryReservation runReservation = context.createReservation();
             NativeRows copy = runReservation.tryResize(indexRows.measureBytes())
-                    ? NativeRows.tryCopyRows(batch, sortedRows, runReservation.createNativeBuffer())
+                    ? new RowPacker(batch, sortedRows)
+                            .tryCopyRows(0, sortedRows.length, new NativeArena(runReservation)::tryAllocate)
                     : null;
             if (copy == null) {
                 runReservation.close();

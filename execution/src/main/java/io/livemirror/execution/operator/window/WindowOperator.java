@@ -9,6 +9,7 @@ import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.PartitionedRows;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.RowSearch;
@@ -53,6 +54,10 @@ public final class WindowOperator {
     }
 
     public void produceRows(RowProducer input, Supplier<BatchSink> sinkFactory) {
+        sort.produceGroups(input, () -> new PartitionSink(sinkFactory.get()));
+    }
+
+    public void produceRows(PartitionedRows input, Supplier<BatchSink> sinkFactory) {
         sort.produceGroups(input, () -> new PartitionSink(sinkFactory.get()));
     }
 
