@@ -263,3 +263,7 @@ SELECT id FROM (SELECT id, row_number() OVER (ORDER BY (y - 3) / 2.0, id) r FROM
 SELECT ((ARRAY['{"k": 1}'::jsonb])[id])['k'] FROM a
 SELECT (('{{1,2},{3,4}}'::integer[])[id])[2] FROM a
 SELECT least('x', ARRAY[id], ARRAY[now()]) FROM a
+SELECT id / 2, sum(CASE WHEN y > 2 THEN x * 1.50 ELSE 0 END)::text, (sum(coalesce(x * 0.5, 0)) FILTER (WHERE y > 0))::text FROM large GROUP BY 1
+SELECT sum(CASE WHEN y > 2 THEN x * 1.50 ELSE 0 END), sum(coalesce(x * 0.5, 0)) FROM empty
+SELECT id / 3, percentile_cont(0.2) WITHIN GROUP (ORDER BY x), percentile_cont(0.9) WITHIN GROUP (ORDER BY x), percentile_cont(1) WITHIN GROUP (ORDER BY x) FILTER (WHERE y > 3) FROM large GROUP BY ROLLUP (1)
+SELECT percentile_disc(0.2) WITHIN GROUP (ORDER BY x), percentile_disc(0) WITHIN GROUP (ORDER BY x) FROM empty

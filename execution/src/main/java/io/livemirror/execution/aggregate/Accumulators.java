@@ -112,7 +112,9 @@ public final class Accumulators {
             case HISTOGRAM_COUNT -> new DistinctCountAccumulator();
             case HISTOGRAM_PERCENTILE_CONT, HISTOGRAM_PERCENTILE_DISC ->
                 new PercentileAccumulator(
-                        call.argumentTypes().getFirst(), function == AggregateFunction.HISTOGRAM_PERCENTILE_CONT);
+                        call.argumentTypes().getFirst(),
+                        function == AggregateFunction.HISTOGRAM_PERCENTILE_CONT,
+                        call.argumentTypes().size() - 1);
             case ANY_VALUE -> new AnyValueAccumulator(resultType);
             case APPROX_COUNT_DISTINCT ->
                 new SketchAccumulator(call.argumentTypes().getFirst());

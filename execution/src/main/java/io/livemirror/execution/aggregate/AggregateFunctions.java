@@ -6,6 +6,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.aggregate.AggregateFunction.Family;
 import io.livemirror.execution.plan.AggregateCall;
+import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.SortKey;
 import java.util.Collections;
 import java.util.List;
@@ -72,7 +73,10 @@ public final class AggregateFunctions {
         TypeKind kind = type.kind();
         return switch (function) {
             case COUNT, APPROX_COUNT_DISTINCT, REGR_COUNT, HISTOGRAM_COUNT -> DataType.BIGINT;
-            case HISTOGRAM_PERCENTILE_CONT -> DataType.DOUBLE;
+            case HISTOGRAM_PERCENTILE_CONT, HISTOGRAM_PERCENTILE_DISC -> {
+                DataType valueType = function == AggregateFunction.HISTOGRAM_PERCENTILE_CONT ? DataType.DOUBLE : type;
+                yield argumentTypes.size() > 2 ? DataType.ofArray(valueType) : valueType;
+            }
             case SUM -> kind == TypeKind.BIGINT ? DataType.NUMERIC : kind.isInteger() ? DataType.BIGINT : type;
             case AVG, VARIANCE, VAR_SAMP, VAR_POP, STDDEV, STDDEV_SAMP, STDDEV_POP ->
                 kind.isInteger() ? DataType.NUMERIC : kind.isFloatingPoint() ? DataType.DOUBLE : type;
@@ -120,7 +124,8 @@ public final class AggregateFunctions {
                                         : DataType.NUMERIC,
                                 DataType.BIGINT);
             case SKETCH -> List.of(DataType.BYTEA);
-            case HISTOGRAM -> List.of(DataType.BYTEA, DataType.DOUBLE).subList(0, argumentTypes.size());
+            case HISTOGRAM ->
+                PlanNodes.concatenateTypes(List.of(DataType.BYTEA), argumentTypes.subList(1, argumentTypes.size()));
             case VARIANCE, REGRESSION ->
                 isFloatingPoint
                         ? Collections.nCopies(MomentsAccumulator.MOMENT_COUNT, DataType.DOUBLE)

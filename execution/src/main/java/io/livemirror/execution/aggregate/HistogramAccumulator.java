@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 abstract class HistogramAccumulator implements Accumulator {
     static final long[] NO_VALUES = {};
     private static final int MIN_COMPACTED_COUNT = 2048;
-    private static final int MAX_QUADRUPLED_COUNT = 512;
+    private static final int MAX_QUADRUPLED_COUNT = 256;
     private static final int BYTES_PER_GROUP = 64;
 
     long[][] lists = {};
@@ -197,10 +197,10 @@ abstract class HistogramAccumulator implements Accumulator {
                 + (counts == null ? 0 : counts.getRetainedBytes());
     }
 
-    /** Measuring visits every group, so with many groups it is repeated only after a proportional number of values. */
+    /** Measuring visits every group, so it is repeated only after a number of values that is proportional to the size. */
     @Override
     public final long getRetainedBytes() {
-        if (unmeasuredCount >= groupCount / 4) {
+        if (unmeasuredCount >= groupCount / 4 + retainedBytes / BYTES_PER_GROUP) {
             unmeasuredCount = 0;
             retainedBytes =
                     IntStream.range(0, groupCount).mapToLong(this::measureGroup).sum();

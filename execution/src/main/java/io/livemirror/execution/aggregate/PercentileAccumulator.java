@@ -15,17 +15,20 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An exact percentile, whose fraction must be a constant from 0 to 1. Values are kept as longs of the same order, and a
+ * An exact percentile, or an array of several. Each fraction must be a constant from 0 to 1.
+ * Values are kept as longs of the same order, and a
  * group's list is replaced by counts if its values repeat. A numeric must have a declared scale.
  */
 final class PercentileAccumulator extends HistogramAccumulator {
@@ -39,11 +42,12 @@ final class PercentileAccumulator extends HistogramAccumulator {
     private final DataType type;
     private final boolean interpolates;
     /** The numerics that are not finite or exceed a long. Each is below or above all other values of its group. */
-    private final SparseStates<TreeMap<Numeric, Long>> wideValues = new SparseStates<>();
+    private final SparseStates<SortedMap<Numeric, Long>> wideValues = new SparseStates<>();
 
-    private long fractionBits;
+    private final long[] fractionBits;
 
-    PercentileAccumulator(DataType type, boolean interpolates) {
+    PercentileAccumulator(DataType type, boolean interpolates, int fractionCount) {
+        fractionBits = new long[fractionCount];
         this.type = type;
         this.interpolates = interpolates;
     }
@@ -51,8 +55,8 @@ final class PercentileAccumulator extends HistogramAccumulator {
     @Override
     public void addRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         addValues(groupIds, convertValues(groupIds, arguments[0], rowCount, 1), rowCount, 1);
-        if (rowCount > 0) {
-            fractionBits = ((LongVector) arguments[1]).values()[0];
+        for (int index = 0; rowCount > 0 && index < fractionBits.length; index++) {
+            fractionBits[index] = ((LongVector) arguments[1 + index]).values()[0];
         }
     }
 
@@ -94,13 +98,13 @@ final class PercentileAccumulator extends HistogramAccumulator {
     }
 
     private void addWideValue(int groupId, Numeric value, long count) {
-        TreeMap<Numeric, Long> counts = getWideValues(groupId);
+        SortedMap<Numeric, Long> counts = getWideValues(groupId);
         counts.merge(value, count, (first, second) -> first + second == 0 ? null : first + second);
         ThreadBudget.reserveForObjects(2L * counts.size());
         wideValues.setState(groupId, counts, 0);
     }
 
-    private TreeMap<Numeric, Long> getWideValues(int groupId) {
+    private SortedMap<Numeric, Long> getWideValues(int groupId) {
         return Objects.requireNonNullElseGet(wideValues.findState(groupId), TreeMap::new);
     }
 
@@ -192,7 +196,11 @@ final class PercentileAccumulator extends HistogramAccumulator {
 
     @Override
     public ColumnVector[] writeStates(int firstGroupId, int count) {
-        return new ColumnVector[] {super.writeStates(firstGroupId, count)[0], Vectors.repeatLong(fractionBits, count)};
+        ColumnVector[] states = Arrays.copyOf(super.writeStates(firstGroupId, count), 1 + fractionBits.length);
+        for (int index = 0; index < fractionBits.length; index++) {
+            states[1 + index] = Vectors.repeatLong(fractionBits[index], count);
+        }
+        return states;
     }
 
     @Override
@@ -200,20 +208,23 @@ final class PercentileAccumulator extends HistogramAccumulator {
         super.mergeStates(groupIds, states, rowCount);
         // The fraction of an accumulator without rows is 0.
         for (int row = 0; row < rowCount; row++) {
-            fractionBits |= ((LongVector) states[1]).values()[row];
+            for (int index = 0; index < fractionBits.length; index++) {
+                fractionBits[index] |= ((LongVector) states[1 + index]).values()[row];
+            }
         }
     }
 
     @Override
     public ColumnVector computeResults(int firstGroupId, int count) {
         @Nullable Object[] results = new Object[count];
-        Arrays.setAll(results, index -> findPercentile(firstGroupId + index));
-        return Values.createVector(interpolates ? DataType.DOUBLE : type.removeModifiers(), results, count);
+        Arrays.setAll(results, index -> computeResult(firstGroupId + index));
+        DataType valueType = interpolates ? DataType.DOUBLE : type.removeModifiers();
+        return Values.createVector(fractionBits.length == 1 ? valueType : DataType.ofArray(valueType), results, count);
     }
 
-    private @Nullable Object findPercentile(int groupId) {
+    private @Nullable Object computeResult(int groupId) {
         RankSelection selection = createSelection(groupId);
-        TreeMap<Numeric, Long> wide = getWideValues(groupId);
+        SortedMap<Numeric, Long> wide = getWideValues(groupId);
         long firstRank = sumCounts(wide.headMap(Numeric.of(0)));
         long longCount = selection.sumWeights();
         OrderedSetFunction.RankSelector selector = (lowRank, highRank) -> {
@@ -224,11 +235,14 @@ final class PercentileAccumulator extends HistogramAccumulator {
             LongFunction<Object> keys = selection.selectRanks(lowRank - firstRank, highRank - firstRank);
             return rank -> restoreValue((Long) keys.apply(rank - firstRank));
         };
-        return new OrderedSetFunction(
-                        interpolates ? AggregateFunction.PERCENTILE_CONT : AggregateFunction.PERCENTILE_DISC,
-                        List.of(),
-                        false)
-                .findPercentile(selector, longCount + sumCounts(wide), Double.longBitsToDouble(fractionBits));
+        OrderedSetFunction function = new OrderedSetFunction(
+                interpolates ? AggregateFunction.PERCENTILE_CONT : AggregateFunction.PERCENTILE_DISC, List.of(), false);
+        List<@Nullable Object> percentiles = new ArrayList<>();
+        for (long bits : fractionBits) {
+            percentiles.add(
+                    function.findPercentile(selector, longCount + sumCounts(wide), Double.longBitsToDouble(bits)));
+        }
+        return percentiles.size() == 1 ? percentiles.getFirst() : percentiles;
     }
 
     private RankSelection createSelection(int groupId) {
@@ -250,7 +264,7 @@ final class PercentileAccumulator extends HistogramAccumulator {
         return total;
     }
 
-    private static Numeric findWideValue(TreeMap<Numeric, Long> counts, long rank) {
+    private static Numeric findWideValue(SortedMap<Numeric, Long> counts, long rank) {
         long remainingCount = rank;
         for (Map.Entry<Numeric, Long> entry : counts.entrySet()) {
             remainingCount -= entry.getValue();

@@ -9,7 +9,6 @@ import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Collects the results of disjoint sets of rows, and returns them as one vector in row order. */
 final class ResultMerger {
@@ -65,11 +64,8 @@ final class ResultMerger {
     private int findCommonScale() {
         int scale = -1;
         for (Part part : parts) {
-            if (!(part.values() instanceof LongVector longs)) {
-                return -1;
-            }
-            if (IntStream.range(0, part.count()).anyMatch(index -> !longs.isNull(index))) {
-                if (scale >= 0 && scale != longs.scale()) {
+            if (hasValue(part)) {
+                if (!(part.values() instanceof LongVector longs) || (scale >= 0 && scale != longs.scale())) {
                     return -1;
                 }
                 scale = longs.scale();
@@ -83,10 +79,10 @@ final class ResultMerger {
         boolean[] resultNulls =
                 parts.stream().anyMatch(part -> part.values().nulls() != null) ? new boolean[rowCount] : null;
         for (Part part : parts) {
-            long[] values = ((LongVector) part.values()).values();
+            long[] values = part.values() instanceof LongVector longs ? longs.values() : null;
             boolean[] nulls = part.values().nulls();
             int[] rowIndexes = part.rowIndexes();
-            for (int index = 0; index < part.count(); index++) {
+            for (int index = 0; values != null && index < part.count(); index++) {
                 results[rowIndexes[index]] = values[index];
             }
             for (int index = 0; nulls != null && resultNulls != null && index < part.count(); index++) {
@@ -94,5 +90,14 @@ final class ResultMerger {
             }
         }
         return new LongVector(results, resultNulls, scale);
+    }
+
+    private static boolean hasValue(Part part) {
+        boolean[] nulls = part.values().nulls();
+        int index = 0;
+        while (nulls != null && index < part.count() && nulls[index]) {
+            index++;
+        }
+        return index < part.count();
     }
 }

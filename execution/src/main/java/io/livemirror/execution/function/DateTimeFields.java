@@ -142,6 +142,7 @@ final class DateTimeFields {
         long unitMicros = field == Field.MINUTE
                 ? DateTimes.MICROS_PER_MINUTE
                 : field == Field.HOUR ? DateTimes.MICROS_PER_HOUR : DateTimes.MICROS_PER_DAY;
+        Kernel dateKernel = RowKernels.fromCachedFunction(function, scale);
         return (arguments, rowCount) -> {
             LongVector input = (LongVector) arguments[1];
             if (LongArithmetic.measureBits(input.values(), rowCount) > LongArithmetic.SAFE_BITS) {
@@ -149,9 +150,11 @@ final class DateTimeFields {
             }
             LongVector unscaled = field == Field.EPOCH && kind != TypeKind.DATE
                     ? new LongVector(input.values(), input.nulls(), scale)
-                    : kind == TypeKind.DATE || field.compareTo(Field.MINUTE) < 0
-                            ? RowKernels.mapLongs(input, rowCount, function, scale)
-                            : TimeBuckets.mapTimestamps(input, rowCount, zone, unitMicros, function);
+                    : kind == TypeKind.DATE
+                            ? (LongVector) dateKernel.apply(arguments, rowCount)
+                            : field.compareTo(Field.MINUTE) < 0
+                                    ? RowKernels.mapLongs(input, rowCount, function, scale)
+                                    : TimeBuckets.mapTimestamps(input, rowCount, zone, unitMicros, function);
             return isNumeric
                     ? unscaled
                     : RowKernels.mapLongs(

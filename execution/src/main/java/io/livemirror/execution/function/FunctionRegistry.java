@@ -47,6 +47,7 @@ public final class FunctionRegistry {
         NetworkFunctions.register(registry);
         LikeMatcher.register(registry);
         BinaryFunctions.register(registry);
+        UuidHalves.register(registry);
         BitStringFunctions.register(registry);
         SystemFunctions.register(registry);
         ArrayFunctions.register(registry);

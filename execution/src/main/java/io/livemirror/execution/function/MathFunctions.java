@@ -85,7 +85,8 @@ final class MathFunctions {
         registry.addSpecialization(name + "(numeric) numeric", (_, general) -> (arguments, rowCount) -> {
             if (!(arguments[0] instanceof LongVector input)
                     || LongArithmetic.measureBits(input.values(), rowCount) > LongArithmetic.SAFE_BITS) {
-                return general.apply(arguments, rowCount);
+                LongVector rounded = tryRoundWide(arguments[0], rowCount, 0, mode);
+                return rounded != null ? rounded : general.apply(arguments, rowCount);
             }
             long divisor = Numeric.getPowerOfTen(input.scale());
             return RowKernels.mapLongs(input, rowCount, value -> divideWithMode(value, divisor, mode), 0);
@@ -114,13 +115,13 @@ final class MathFunctions {
             LongVector rounded = arguments[0] instanceof LongVector input
                             && LongArithmetic.measureBits(input.values(), rowCount) <= LongArithmetic.SAFE_BITS
                     ? Casts.roundToScale(input, rowCount, scale.intValue())
-                    : tryRoundWide(arguments[0], rowCount, scale.intValue());
+                    : tryRoundWide(arguments[0], rowCount, scale.intValue(), RoundingMode.HALF_UP);
             return rounded != null ? rounded : general.apply(arguments, rowCount);
         };
     }
 
-    /** Rounds by way of a double, except near a tie, where its error could matter. Returns null if a result is too large for that. */
-    private static @Nullable LongVector tryRoundWide(ColumnVector values, int rowCount, int scale) {
+    /** Rounds by way of a double, except near a boundary, where its error could matter. Returns null if a result is too large for that. */
+    private static @Nullable LongVector tryRoundWide(ColumnVector values, int rowCount, int scale, RoundingMode mode) {
         double factor = (double) Numeric.getPowerOfTen(scale);
         long[] results = new long[rowCount];
         for (int row = 0; row < rowCount; row++) {
@@ -128,12 +129,16 @@ final class MathFunctions {
             if (!(Math.abs(scaled) < MAX_APPROXIMATED_DIGITS)) {
                 return null;
             }
+            scaled += switch (mode) {
+                case FLOOR -> -0.5;
+                case CEILING -> 0.5;
+                case DOWN -> -Math.copySign(0.5, scaled);
+                default -> 0;
+            };
             double rounded = Math.rint(scaled);
-            results[row] = Math.abs(scaled - rounded) < MAX_SAFE_FRACTION
+            results[row] = values.isNull(row) || Math.abs(scaled - rounded) < MAX_SAFE_FRACTION
                     ? (long) rounded
-                    : Numeric.read(values, row)
-                            .round(scale, RoundingMode.HALF_UP)
-                            .toUnscaled();
+                    : Numeric.read(values, row).round(scale, mode).toUnscaled();
         }
         return new LongVector(results, values.nulls(), scale);
     }

@@ -21,6 +21,8 @@ public final class RowKernels {
     private static final int MIN_CHECKED_LENGTH = 1024;
 
     private static final int MIN_SEARCH_COUNT = 32;
+    private static final int MIN_CACHED_ROW_COUNT = 256;
+    private static final int CACHE_SLOT_COUNT = 4096;
 
     private RowKernels() {}
 
@@ -46,6 +48,39 @@ public final class RowKernels {
 
     static Kernel fromLongFunction(LongUnaryOperator function) {
         return (arguments, rowCount) -> mapLongs((LongVector) arguments[0], rowCount, function, 0);
+    }
+
+    /** Returns a kernel that remembers the results of a slow function of its last argument, which has close values, such as dates. */
+    static Kernel fromCachedFunction(LongUnaryOperator function, int resultScale) {
+        return new Kernel() {
+            // An argument and its result for each slot. It is allocated for the first large batch.
+            private long[] entries = {};
+
+            @Override
+            public LongVector apply(ColumnVector[] arguments, int rowCount) {
+                LongVector input = (LongVector) arguments[arguments.length - 1];
+                if (rowCount < MIN_CACHED_ROW_COUNT) {
+                    return mapLongs(input, rowCount, function, resultScale);
+                }
+                if (entries.length == 0) {
+                    ThreadBudget.holdBytes(2L * Long.BYTES * CACHE_SLOT_COUNT);
+                    entries = new long[2 * CACHE_SLOT_COUNT];
+                    // No initial entry is an argument that maps to its slot.
+                    entries[0] = 1;
+                }
+                long[] results = new long[rowCount];
+                for (int row = 0; row < rowCount; row++) {
+                    long value = input.values()[row];
+                    int offset = 2 * ((int) value & (CACHE_SLOT_COUNT - 1));
+                    if (entries[offset] != value && !input.isNull(row)) {
+                        entries[offset + 1] = function.applyAsLong(value);
+                        entries[offset] = value;
+                    }
+                    results[row] = entries[offset + 1];
+                }
+                return new LongVector(results, input.nulls(), resultScale);
+            }
+        };
     }
 
     static LongVector mapLongs(LongVector input, int rowCount, LongUnaryOperator function, int resultScale) {

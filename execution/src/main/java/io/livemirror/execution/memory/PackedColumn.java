@@ -127,24 +127,30 @@ record PackedColumn(
 
     private void writeLongs(long[] values, int[] rows, int start, int count, byte @Nullable [] array, long offset) {
         long base = minimum;
-        if (width == Byte.BYTES) {
-            for (int index = 0; index < count; index++) {
-                UnsafeApi.putByte(array, offset + index, (byte) (values[rows[start + index]] - base));
+        switch (width) {
+            case Byte.BYTES -> {
+                for (int index = 0; index < count; index++) {
+                    UnsafeApi.putByte(array, offset + index, (byte) (values[rows[start + index]] - base));
+                }
             }
-        } else if (width == Short.BYTES) {
-            for (int index = 0; index < count; index++) {
-                UnsafeApi.putShort(
-                        array, offset + (long) index * Short.BYTES, (short) (values[rows[start + index]] - base));
+            case Short.BYTES -> {
+                for (int index = 0; index < count; index++) {
+                    UnsafeApi.putShort(
+                            array, offset + (long) index * Short.BYTES, (short) (values[rows[start + index]] - base));
+                }
             }
-        } else if (width == Integer.BYTES) {
-            for (int index = 0; index < count; index++) {
-                UnsafeApi.putInt(
-                        array, offset + (long) index * Integer.BYTES, (int) (values[rows[start + index]] - base));
+            case Integer.BYTES -> {
+                for (int index = 0; index < count; index++) {
+                    UnsafeApi.putInt(
+                            array, offset + (long) index * Integer.BYTES, (int) (values[rows[start + index]] - base));
+                }
             }
-        } else if (width == Long.BYTES) {
-            for (int index = 0; index < count; index++) {
-                UnsafeApi.putLong(array, offset + (long) index * Long.BYTES, values[rows[start + index]] - base);
+            case Long.BYTES -> {
+                for (int index = 0; index < count; index++) {
+                    UnsafeApi.putLong(array, offset + (long) index * Long.BYTES, values[rows[start + index]] - base);
+                }
             }
+            default -> {}
         }
     }
 

@@ -50,12 +50,14 @@ public final class RowPacker {
                         .sum();
         int length = Math.toIntExact(dataStart + offsets[columns.length]);
         ThreadBudget.reserveForVector(length, 1);
-        ByteBuffer message = reused.capacity() >= length ? reused : ByteBuffer.allocate(Math.max(length, length + length / 8));
+        ByteBuffer message =
+                reused.capacity() >= length ? reused : ByteBuffer.allocate(Math.max(length, length + length / 8));
         message.limit(length).position(headerLength).putInt(end - start);
         for (int index = 0; index < columns.length; index++) {
             message.put(layouts.get(index)).putLong(offsets[index + 1]);
         }
-        writeColumns(start, end, offsets, message.array(), PackedColumn.BYTES_OFFSET + message.arrayOffset() + dataStart);
+        writeColumns(
+                start, end, offsets, message.array(), PackedColumn.BYTES_OFFSET + message.arrayOffset() + dataStart);
         return message.position(0);
     }
 

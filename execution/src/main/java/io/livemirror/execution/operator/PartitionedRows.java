@@ -366,7 +366,7 @@ public final class PartitionedRows implements AutoCloseable {
                 if (network != null && nodeIndex != localIndex) {
                     message = packer.encodeRows(start, end, Integer.BYTES * starts.length, message);
                     message.asIntBuffer().put(starts);
-                    
+
                     network.sendBlock(nodeIndex, message, end - start);
                     continue;
                 }

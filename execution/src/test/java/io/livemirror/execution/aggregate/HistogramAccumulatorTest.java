@@ -109,6 +109,7 @@ class HistogramAccumulatorTest {
     private static HistogramAccumulator createAccumulator(AggregateFunction function) {
         return function == AggregateFunction.HISTOGRAM_COUNT
                 ? new DistinctCountAccumulator()
-                : new PercentileAccumulator(DataType.BIGINT, function == AggregateFunction.HISTOGRAM_PERCENTILE_CONT);
+                : new PercentileAccumulator(
+                        DataType.BIGINT, function == AggregateFunction.HISTOGRAM_PERCENTILE_CONT, 1);
     }
 }

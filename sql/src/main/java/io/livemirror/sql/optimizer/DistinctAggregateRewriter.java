@@ -89,7 +89,7 @@ record DistinctAggregateRewriter(ColumnAllocator allocator) {
         return decomposition.buildPlan(rows, lowerKeys, aggregate.keys(), allocator);
     }
 
-    private static boolean isRepeatableScan(LogicalNode input) {
+    static boolean isRepeatableScan(LogicalNode input) {
         return input.listOperators().stream()
                         .allMatch(operator -> operator instanceof LogicalOperator.Scan
                                 || operator instanceof LogicalOperator.Filter

@@ -4,12 +4,19 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.logical.AggregateInvocation;
+import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +33,14 @@ final class HistogramRewriter {
 
     private HistogramRewriter() {}
 
-    static LogicalNode rewritePlan(LogicalNode plan) {
+    static LogicalNode rewritePlan(LogicalNode plan, ColumnAllocator allocator) {
         return plan.rewriteBottomUp(node -> node.getOperator() instanceof Aggregate aggregate
                         && !aggregate.calls().stream().allMatch(AggregateDecomposition::isDecomposable)
-                ? rewriteAggregate(aggregate, node)
+                ? rewriteAggregate(aggregate, node, allocator)
                 : node);
     }
 
-    private static LogicalNode rewriteAggregate(Aggregate aggregate, LogicalNode node) {
+    private static LogicalNode rewriteAggregate(Aggregate aggregate, LogicalNode node, ColumnAllocator allocator) {
         CardinalityEstimator estimator = new CardinalityEstimator();
         estimator.estimateRowCount(node.getInput());
         List<AggregateInvocation> calls = new ArrayList<>();
@@ -45,7 +52,44 @@ final class HistogramRewriter {
             }
             calls.add(rewritten);
         }
-        return LogicalNode.of(new Aggregate(aggregate.keys(), calls), node.getInput());
+        List<Assignment> elements = new ArrayList<>();
+        List<AggregateInvocation> mergedCalls = calls.stream()
+                .collect(Collectors.groupingBy(HistogramRewriter::getStateKey, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(sharing ->
+                        sharing.size() == 1 ? sharing.getFirst() : mergePercentiles(sharing, elements, allocator))
+                .toList();
+        return LogicalNode.of(new Aggregate(aggregate.keys(), mergedCalls), node.getInput())
+                .addColumns(elements);
+    }
+
+    /** Returns a key that is equal for percentiles of the same values. */
+    private static Object getStateKey(AggregateInvocation call) {
+        List<Expression> operands = Stream.concat(call.arguments().stream().limit(1), Stream.ofNullable(call.filter()))
+                .toList();
+        return call.name().startsWith("histogram_percentile")
+                        && operands.stream().noneMatch(ExpressionProperties::isVolatile)
+                ? List.of(call.name(), operands)
+                : call;
+    }
+
+    /** Returns one call for an array of all {@code percentiles}, and adds the definitions of their columns to {@code elements}. */
+    private static AggregateInvocation mergePercentiles(
+            List<AggregateInvocation> percentiles, List<Assignment> elements, ColumnAllocator allocator) {
+        AggregateInvocation first = percentiles.getFirst();
+        List<Expression> arguments = Stream.concat(
+                        Stream.of(first.arguments().getFirst()),
+                        percentiles.stream().map(call -> call.arguments().getLast()))
+                .toList();
+        ColumnReference array =
+                allocator.allocateColumn(DataType.ofArray(first.column().type()));
+        for (int index = 0; index < percentiles.size(); index++) {
+            elements.add(new Assignment(
+                    percentiles.get(index).column(),
+                    ExpressionResolver.resolveSubscript(array, Literal.ofLong(DataType.INTEGER, index + 1L))));
+        }
+        return new AggregateInvocation(array, first.name(), arguments, false, first.filter(), List.of());
     }
 
     private static @Nullable AggregateInvocation rewriteCall(AggregateInvocation call, CardinalityEstimator estimator) {

@@ -18,14 +18,16 @@ public final class Optimizer {
         plan = PredicatePushdown.pushPredicates(OuterJoinSimplifier.simplifyJoins(plan));
         plan = new InequalityDecorrelator(allocator).decorrelatePlan(plan, outputs);
         plan = ExpressionSimplifier.simplifyAggregates(ColumnPruner.prunePlan(plan, outputs));
+        plan = new ZeroDefaultRewriter(allocator).rewritePlan(plan);
         plan = new GroupingSetRewriter(allocator).rewritePlan(plan);
-        plan = new DistinctAggregateRewriter(allocator).rewritePlan(HistogramRewriter.rewritePlan(plan));
+        plan = new DistinctAggregateRewriter(allocator).rewritePlan(HistogramRewriter.rewritePlan(plan, allocator));
         plan = new OrderedSetRewriter(allocator).rewritePlan(plan);
         CardinalityEstimator estimator = new CardinalityEstimator();
         EagerAggregation aggregation = new EagerAggregation(allocator, estimator);
         plan = new JoinReorderer(estimator)
                 .reorderJoins(sourceCount == 1 ? plan : aggregation.deduplicateSubqueries(plan));
         plan = new GroupKeyReducer(sourceCount == 1).reduceKeys(aggregation.pushAggregates(plan));
-        return ConjunctOrder.orderConjuncts(GroupTopNPushdown.pushLimits(plan));
+        plan = new UuidKeyRewriter(allocator).rewritePlan(GroupTopNPushdown.pushLimits(plan));
+        return ConjunctOrder.orderConjuncts(plan);
     }
 }
