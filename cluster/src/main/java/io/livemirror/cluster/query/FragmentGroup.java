@@ -107,8 +107,15 @@ final class FragmentGroup {
     }
 
     /** Stops deferring the results that have arrived, so that a slow node does not delay a satisfied LIMIT. */
-    synchronized void releaseDeferredResults() {
-        isReady = isHedgeDue || !progressedFragments.isEmpty();
+    void releaseDeferredResults() {
+        synchronized (this) {
+            // The thread of a ready group has been signalled, and may be waiting for its client.
+            if (isReady || progressedFragments.isEmpty()) {
+                return;
+            }
+            isReady = true;
+        }
+        task.signalWaiters();
     }
 
     void signalIfReady() {

@@ -135,7 +135,6 @@ final class RemoteFragment {
                     nodeId, "has not answered for %d ms".formatted(timeoutTicks * QueryService.TICK_MILLIS)));
         } else if (tick - startTick > 1) {
             group.releaseDeferredResults();
-            group.signalIfReady();
             return isRunning();
         }
         return false;

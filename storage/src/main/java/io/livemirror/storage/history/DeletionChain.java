@@ -27,6 +27,9 @@ public final class DeletionChain extends HistoryLog {
 
     private volatile List<CollapsedSet> collapsedSets = List.of();
 
+    /** Pins that include those of all sets. For the writer only. */
+    private long[] checkedPinTimestamps = {};
+
     /** The trimmed deletions that are newer than {@code pinTimestamp} but not than the next pin. Immutable. */
     private record CollapsedSet(long pinTimestamp, RoaringBitmap rowIndexes) {}
 
@@ -67,11 +70,13 @@ public final class DeletionChain extends HistoryLog {
      */
     public int trimEntries(long timestamp, long[] pinTimestamps) {
         HistoryChunk[] expired = findExpiredChunks(timestamp, MAX_TRIMMED_CHUNK_COUNT);
-        if (expired.length == 0 && hasOnlyPinnedSets(pinTimestamps)) {
+        boolean keepsSets = Arrays.equals(checkedPinTimestamps, pinTimestamps) || hasOnlyPinnedSets(pinTimestamps);
+        checkedPinTimestamps = pinTimestamps;
+        if (expired.length == 0 && keepsSets) {
             return 0;
         }
         try (HistorySnapshot dropped = openChunks(expired)) {
-            collapsedSets = pinTimestamps.length == 0 ? List.of() : collapseEntries(dropped, pinTimestamps);
+            collapsedSets = pinTimestamps.length == 0 ? List.of() : collapseEntries(dropped, pinTimestamps, keepsSets);
         }
         if (expired.length > 0) {
 
@@ -90,8 +95,7 @@ public final class DeletionChain extends HistoryLog {
     }
 
     /** A released pin's set merges into that of the next older pin, because that pin also undoes those deletions. */
-    private List<CollapsedSet> collapseEntries(HistorySnapshot expired, long[] pinTimestamps) {
-        List<CollapsedSet> sets = new ArrayList<>();
+    private List<CollapsedSet> collapseEntries(HistorySnapshot expired, long[] pinTimestamps, boolean keepsSets) {
         List<CollapsedSet> oldSets = collapsedSets;
         // A spilled chunk is read from its file, so all pins share one pass.
         LongArrayList timestamps = new LongArrayList();
@@ -102,8 +106,21 @@ public final class DeletionChain extends HistoryLog {
         });
         int[] expiredRows = rowIndexes.toIntArray();
         int entryIndex = 0;
+        int pinIndex = 0;
         int setIndex = 0;
-        for (int pinIndex = 0; pinIndex < pinTimestamps.length; pinIndex++) {
+        if (keepsSets) {
+            // The sets of the intervals before the first expired entry stay as they are.
+            pinIndex = pinTimestamps.length - 1;
+            while (pinIndex > 0 && expired.hasEntryThrough(pinTimestamps[pinIndex])) {
+                pinIndex--;
+            }
+            setIndex = oldSets.size();
+            while (setIndex > 0 && oldSets.get(setIndex - 1).pinTimestamp >= pinTimestamps[pinIndex]) {
+                setIndex--;
+            }
+        }
+        List<CollapsedSet> sets = new ArrayList<>(oldSets.subList(0, setIndex));
+        for (; pinIndex < pinTimestamps.length; pinIndex++) {
             long pinTimestamp = pinTimestamps[pinIndex];
             long nextTimestamp = pinIndex + 1 < pinTimestamps.length ? pinTimestamps[pinIndex + 1] : Long.MAX_VALUE;
             int firstEntryIndex = entryIndex;

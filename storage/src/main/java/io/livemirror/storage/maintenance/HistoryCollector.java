@@ -35,6 +35,7 @@ final class HistoryCollector {
     private final long chainTrimTimestamp;
 
     private final PinSet pins;
+ private final PinSet.Prefix oldPins;
     private int collapsedChunkCount;
     private int removedGroupCount;
     private boolean hasRemainingDeletions;
@@ -51,6 +52,7 @@ final class HistoryCollector {
                 .filter(timestamp -> timestamp >= windowStart)
                 .findFirst()
                 .orElse(horizon);
+ oldPins = pins.new Prefix(chainTrimTimestamp);
     }
 
     /** Returns whether the step has stopped before collecting everything that it could. */
@@ -147,8 +149,7 @@ final class HistoryCollector {
     private void trimChain(RowGroup group, long trimTimestamp, long endVersionNumber) {
         DeletionChain chain = group.getChain();
         if (!isExhausted() && !chain.isEmpty()) {
-            long[] pinTimestamps =
-                    pins.listTimestamps(chainTrimTimestamp, group.getFirstVersionNumber(), endVersionNumber);
+            long[] pinTimestamps = oldPins.listTimestamps(group.getFirstVersionNumber(), endVersionNumber);
             int droppedChunkCount = chain.trimEntries(trimTimestamp, pinTimestamps);
             collapsedChunkCount += pinTimestamps.length == 0 ? 0 : droppedChunkCount;
         }

@@ -49,6 +49,35 @@ public final class PinSet {
         return Arrays.copyOf(selected, distinctCount);
     }
 
+    /** The pins below one timestamp. Most row groups have all or none of them, and then share one list. */
+    public final class Prefix {
+        private static final long[] NO_TIMESTAMPS = {};
+
+        private final long limitTimestamp;
+        private final long[] timestamps;
+        private long minVersionNumber = Long.MAX_VALUE;
+        private long maxVersionNumber = UNKNOWN_VERSION;
+
+        public Prefix(long limitTimestamp) {
+            this.limitTimestamp = limitTimestamp;
+            timestamps = PinSet.this.listTimestamps(limitTimestamp, 0, Long.MAX_VALUE);
+            for (int index = 0; index < pins.getSize() && pins.getKey(index) < limitTimestamp; index++) {
+                minVersionNumber = Math.min(minVersionNumber, pins.getValue(index));
+                maxVersionNumber = Math.max(maxVersionNumber, pins.getValue(index));
+            }
+        }
+
+        /** Like {@link PinSet#listTimestamps}. The caller must not modify the result. */
+        public long[] listTimestamps(long firstVersionNumber, long endVersionNumber) {
+            if (minVersionNumber != UNKNOWN_VERSION && maxVersionNumber < firstVersionNumber) {
+                return NO_TIMESTAMPS;
+            }
+            return firstVersionNumber <= minVersionNumber && maxVersionNumber < endVersionNumber
+                    ? timestamps
+                    : PinSet.this.listTimestamps(limitTimestamp, firstVersionNumber, endVersionNumber);
+        }
+    }
+
     private boolean isInVersions(int index, long firstVersionNumber, long endVersionNumber) {
         long number = pins.getValue(index);
         return number == UNKNOWN_VERSION || (number >= firstVersionNumber && number < endVersionNumber);

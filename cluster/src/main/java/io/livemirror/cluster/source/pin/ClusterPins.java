@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,11 +28,12 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+
+
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +67,11 @@ public final class ClusterPins implements MessageReceiver {
     /** The peers that may know leases from before this process started, and have neither answered nor failed to. */
     private final Set<Integer> unheardPeerIds;
 
-    private Map<Long, List<SnapshotLease>> leasesByTimestamp = Map.of();
+    private final SortedMap<Long, List<SnapshotLease>> leasesByTimestamp = new TreeMap<>();
+
+    /** The list of each running gateway, as it is in {@link #leasesByTimestamp}. */
+    private Map<Integer, List<SnapshotLease>> appliedLeases = new TreeMap<>();
+
     private volatile long @Nullable [] durableTimestamps;
     private long nextProbeMicros;
     private final Map<Long, SnapshotLease> ownLeases = new LinkedHashMap<>();
@@ -137,7 +143,7 @@ public final class ClusterPins implements MessageReceiver {
     }
 
     public synchronized boolean isLeased(long leaseId) {
-        return leasesByTimestamp.values().stream().flatMap(List::stream).anyMatch(lease -> lease.id() == leaseId);
+        return leasesByTimestamp.values().stream().flatMap(List::stream).anyMatch(lease -> lease.id() == leaseId && !isRevoked(lease));
     }
 
     /** Pins a source for a reader: in its store, through a lease, or in the checkpoint that a lease has kept. */
@@ -188,6 +194,7 @@ public final class ClusterPins implements MessageReceiver {
                 .min();
         if (oldest.isPresent()) {
             revokedTimestamps.add(oldest.getAsLong());
+            replicas.forEach((sourceId, replica) -> applyLeases(sourceId, replica, List.of(oldest.getAsLong())));
             applyLeases();
         }
         return oldest;
@@ -353,28 +360,59 @@ public final class ClusterPins implements MessageReceiver {
 
     private void applyLeases() {
         appliedChangeCount = table.getChangeCount();
-        List<SnapshotLease> all = listRunningGatewayIds().stream()
-                .flatMap(gatewayId -> table.getLeases(gatewayId).stream())
-                .toList();
-        revokedTimestamps.removeIf(revoked -> all.stream().noneMatch(lease -> lease.timestampMicros() == revoked));
-        List<SnapshotLease> leases = all.stream()
-                .filter(lease -> !revokedTimestamps.contains(lease.timestampMicros()))
-                .toList();
-        Map<Long, List<SnapshotLease>> previous = leasesByTimestamp;
-        leasesByTimestamp = leases.stream().collect(Collectors.groupingBy(SnapshotLease::timestampMicros));
-        // Visiting every lease on every replica would make opening many cursors take quadratic time under this lock.
-        List<Long> changedTimestamps = Stream.concat(previous.keySet().stream(), leasesByTimestamp.keySet().stream())
-                .filter(micros -> !Objects.equals(previous.get(micros), leasesByTimestamp.get(micros)))
-                .toList();
+        Map<Integer, List<SnapshotLease>> previous = appliedLeases;
+        appliedLeases = new TreeMap<>();
+        for (int gatewayId : listRunningGatewayIds()) {
+            appliedLeases.put(gatewayId, table.getLeases(gatewayId));
+            previous.putIfAbsent(gatewayId, List.of());
+        }
+        // Indexing or pinning every lease again would make opening many cursors take quadratic time under this lock.
+        Set<Long> changedTimestamps = new TreeSet<>();
+        previous.forEach((gatewayId, leases) ->
+                indexChanges(leases, appliedLeases.getOrDefault(gatewayId, List.of()), changedTimestamps));
+        revokedTimestamps.retainAll(leasesByTimestamp.keySet());
         replicas.forEach((sourceId, replica) -> applyLeases(sourceId, replica, changedTimestamps));
         if (unheardPeerIds.isEmpty()) {
-            durableTimestamps = leases.stream()
-                    .filter(SnapshotLease::isDurable)
-                    .mapToLong(SnapshotLease::timestampMicros)
-                    .distinct()
-                    .sorted()
-                    .toArray();
+            durableTimestamps = listDurableTimestamps();
         }
+    }
+
+    /** A gateway appends new leases and keeps the order of the others, so one pass finds the differences. */
+    private void indexChanges(List<SnapshotLease> previous, List<SnapshotLease> current, Set<Long> changedTimestamps) {
+        int keptCount = 0;
+        for (SnapshotLease lease : previous) {
+            if (keptCount < current.size() && current.get(keptCount).equals(lease)) {
+                keptCount++;
+            } else {
+                changedTimestamps.add(lease.timestampMicros());
+                leasesByTimestamp.computeIfPresent(lease.timestampMicros(), (_, leases) -> {
+                    leases.remove(lease);
+                    return leases.isEmpty() ? null : leases;
+                });
+            }
+        }
+        for (SnapshotLease lease : current.subList(keptCount, current.size())) {
+            changedTimestamps.add(lease.timestampMicros());
+            leasesByTimestamp.computeIfAbsent(lease.timestampMicros(), _ -> new ArrayList<>()).add(lease);
+        }
+    }
+
+    private long[] listDurableTimestamps() {
+        long[] timestamps = new long[leasesByTimestamp.size()];
+        int count = 0;
+        for (List<SnapshotLease> leases : leasesByTimestamp.values()) {
+            for (SnapshotLease lease : leases) {
+                if (lease.isDurable() && !isRevoked(lease)) {
+                    timestamps[count++] = lease.timestampMicros();
+                    break;
+                }
+            }
+        }
+        return Arrays.copyOf(timestamps, count);
+    }
+
+    private boolean isRevoked(SnapshotLease lease) {
+        return revokedTimestamps.contains(lease.timestampMicros());
     }
 
     private void applyLeases(int sourceId, ReplicaPins replica, Collection<Long> timestamps) {
@@ -382,7 +420,7 @@ public final class ClusterPins implements MessageReceiver {
             replica.setLeases(
                     timestampMicros,
                     leasesByTimestamp.getOrDefault(timestampMicros, List.of()).stream()
-                            .filter(lease -> lease.sourceIds().get(sourceId))
+                            .filter(lease -> lease.sourceIds().get(sourceId) && !isRevoked(lease))
                             .toList(),
                     clock.getMicros());
         }

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.replay;
 
 import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import java.util.concurrent.TimeUnit;
 
@@ -12,6 +13,12 @@ final class CheckpointSchedule {
     /** A backup stops the horizon and waits for checkpoints, so they are then at most this far apart. */
     private static final long STOPPED_HORIZON_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
 
+    /**
+     * A cursor stops the horizon until a checkpoint has its snapshot, and history grows meanwhile. One early checkpoint
+     * follows after one to three times this much log, at random so that the sources do not all write at once.
+     */
+    private static final long STOPPED_HORIZON_LOG_BYTES = 2 << 20;
+
     private final ReplayEnvironment environment;
     private final CommittedLog committed;
     private final RaftGroup group;
@@ -21,6 +28,10 @@ final class CheckpointSchedule {
     private long earliestMicros;
     private long lastHorizonMicros;
     private long horizonChangeMicros;
+    private final long maxStoppedLogBytes;
+
+    /** The last index of the log when the horizon changed, or {@link Long#MAX_VALUE} after the early checkpoint. */
+    private long horizonChangeIndex = Long.MAX_VALUE;
 
     CheckpointSchedule(ReplayEnvironment environment, CommittedLog committed, RaftGroup group) {
         this.environment = environment;
@@ -29,7 +40,9 @@ final class CheckpointSchedule {
         intervalMicros = TimeUnit.MICROSECONDS.convert(environment.checkpointInterval());
         checkpointCount = committed.getCheckpointCount();
         // A random phase keeps the checkpoints of a node's sources apart.
-        previousMicros = environment.clock().getMicros() - environment.random().nextLong(intervalMicros);
+        long phaseMicros = environment.random().nextLong(intervalMicros);
+        previousMicros = environment.clock().getMicros() - phaseMicros;
+        maxStoppedLogBytes = (long) (STOPPED_HORIZON_LOG_BYTES * (1 + 2.0 * phaseMicros / intervalMicros));
     }
 
     boolean isDue(long horizonMicros) {
@@ -37,10 +50,12 @@ final class CheckpointSchedule {
         if (horizonMicros != lastHorizonMicros) {
             lastHorizonMicros = horizonMicros;
             horizonChangeMicros = nowMicros;
+ horizonChangeIndex = group.getLog().getLastIndex();
         }
         if (checkpointCount != committed.getCheckpointCount()) {
             checkpointCount = committed.getCheckpointCount();
             previousMicros = nowMicros;
+ horizonChangeIndex = hasLongHistory(nowMicros) ? Long.MAX_VALUE : horizonChangeIndex;
             postpone();
         }
         long ageMicros = nowMicros - previousMicros;
@@ -50,7 +65,15 @@ final class CheckpointSchedule {
                 && committed.getState().progress().watermarkMicros() != SourceWatermark.NO_WATERMARK
                 && (ageMicros >= intervalMicros
                         || Math.min(ageMicros, nowMicros - horizonChangeMicros) >= STOPPED_HORIZON_INTERVAL_MICROS
-                        || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
+                        || hasLongHistory(nowMicros) || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
+    }
+
+    private boolean hasLongHistory(long nowMicros) {
+        GroupLog log = group.getLog();
+        long afterIndex = Math.max(horizonChangeIndex, log.getSnapshot().index());
+        return nowMicros - horizonChangeMicros >= STOPPED_HORIZON_INTERVAL_MICROS / 10
+                && afterIndex < log.getLastIndex()
+                && log.countBytes(afterIndex, log.getLastIndex()) >= maxStoppedLogBytes;
     }
 
     void postpone() {
