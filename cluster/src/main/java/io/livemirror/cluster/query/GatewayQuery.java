@@ -87,7 +87,7 @@ final class GatewayQuery {
             } finally {
                 releasePermit();
                 if (permit != null && permit.isGranted()) {
-                    services.costs.recordCost(request.plan(), task.getCostNanos());
+                    services.costs.recordCost(request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
                 }
                 completionListener.run();
                 suspendedOrEnded.countDown();
@@ -205,7 +205,7 @@ final class GatewayQuery {
             return false;
         }
         permit = admission.requestPermit(
-                services.costs.predictCostNanos(request.plan(), request.estimatedRowCounts()),
+                services.costs.predictCostNanos(request.plan(), request.isAggregateCacheEnabled(), request.estimatedRowCounts()),
                 task::getCostNanos,
                 task::signalWaiters);
         boolean mustWait = !permit.isGranted();

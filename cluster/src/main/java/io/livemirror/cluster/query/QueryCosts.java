@@ -24,8 +24,8 @@ final class QueryCosts {
      * plan that reads few rows keeps its lowest cost. Its slow runs are due to a cold or busy node, and would put it in a queue
      * of scans, where it could not correct the prediction.
      */
-    long predictCostNanos(PlanNode plan, IntToLongFunction estimatedRowCounts) {
-        Entry entry = findEntry(plan);
+    long predictCostNanos(PlanNode plan, boolean usesCache, IntToLongFunction estimatedRowCounts) {
+        Entry entry = findEntry(hashPlan(plan, usesCache));
         long rowCount = countScannedRows(plan, estimatedRowCounts);
         if (entry == null) {
             return rowCount * ESTIMATED_NANOS_PER_ROW;
@@ -43,9 +43,9 @@ final class QueryCosts {
         return rowCount.get();
     }
 
-    void recordCost(PlanNode plan, long costNanos) {
-        Entry previous = findEntry(plan);
-        int planHash = System.identityHashCode(plan);
+    void recordCost(PlanNode plan, boolean usesCache, long costNanos) {
+ int planHash = hashPlan(plan, usesCache);
+ Entry previous = findEntry(planHash);
         entries.set(
                 planHash & (SLOT_COUNT - 1),
                 previous == null
@@ -54,8 +54,12 @@ final class QueryCosts {
                                 planHash, costNanos, previous.lastNanos, Math.min(costNanos, previous.lowestNanos)));
     }
 
-    private @Nullable Entry findEntry(PlanNode plan) {
-        int planHash = System.identityHashCode(plan);
+    /** Sessions with and without the aggregate cache share a plan, but not its cost. */
+    private static int hashPlan(PlanNode plan, boolean usesCache) {
+        return System.identityHashCode(plan) ^ (usesCache ? 0 : 1);
+    }
+
+    private @Nullable Entry findEntry(int planHash) {
         Entry entry = entries.get(planHash & (SLOT_COUNT - 1));
         return entry != null && entry.planHash == planHash ? entry : null;
     }
