@@ -153,6 +153,8 @@ final class AggregateCache {
         /** Fewer changes cost under a millisecond. */
         private static final int MIN_REFRESHED_ROW_COUNT = 20_000;
 
+        private static final int SCANNED_ROWS_PER_CHANGED_ROW = 40;
+
         private final long intervalNanos;
         private final long changedRowCount;
 
@@ -166,6 +168,11 @@ final class AggregateCache {
             return changedRowCount >= MIN_REFRESHED_ROW_COUNT
                     && intervalNanos >= 3 * REFRESH_LEAD_NANOS
                     && intervalNanos <= MAX_REFRESHED_INTERVAL_NANOS;
+        }
+
+        /** Returns the number of scanned rows that cost as much as a correction for the same number of changes. */
+        long estimateCorrectionCost() {
+            return SCANNED_ROWS_PER_CHANGED_ROW * changedRowCount;
         }
 
         /** Returns whether storage may not keep the deletions between the query's runs. */

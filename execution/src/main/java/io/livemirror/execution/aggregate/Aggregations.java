@@ -91,7 +91,7 @@ public final class Aggregations {
         SharedPartial shared = query.findSharedPartial();
         if (shared == null) {
             CachedScan scan = new CachedScan(aggregate, query, sources, context);
-            context.expectRows(scan.countUncachedRows());
+            context.expectRows(scan.countUncachedRows() + query.getLastRun().estimateCorrectionCost());
             return mergeStates(node, scan, context);
         }
         List<Batch> batches = shared.tryComputeStates(aggregate, sources, context);
