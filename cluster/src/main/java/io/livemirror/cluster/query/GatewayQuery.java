@@ -205,7 +205,8 @@ final class GatewayQuery {
             return false;
         }
         permit = admission.requestPermit(
-                services.costs.predictCostNanos(request.plan(), request.isAggregateCacheEnabled(), request.estimatedRowCounts()),
+                services.costs.predictCostNanos(
+                        request.plan(), request.isAggregateCacheEnabled(), request.estimatedRowCounts()),
                 task::getCostNanos,
                 task::signalWaiters);
         boolean mustWait = !permit.isGranted();

@@ -44,8 +44,8 @@ final class QueryCosts {
     }
 
     void recordCost(PlanNode plan, boolean usesCache, long costNanos) {
- int planHash = hashPlan(plan, usesCache);
- Entry previous = findEntry(planHash);
+        int planHash = hashPlan(plan, usesCache);
+        Entry previous = findEntry(planHash);
         entries.set(
                 planHash & (SLOT_COUNT - 1),
                 previous == null

@@ -111,7 +111,7 @@ public final class DeletionChain extends HistoryLog {
         if (keepsSets) {
             // The sets of the intervals before the first expired entry stay as they are.
             pinIndex = pinTimestamps.length - 1;
-            while (pinIndex > 0 && expired.hasEntryThrough(pinTimestamps[pinIndex])) {
+            while (pinIndex > 0 && !timestamps.isEmpty() && timestamps.getLong(0) <= pinTimestamps[pinIndex]) {
                 pinIndex--;
             }
             setIndex = oldSets.size();

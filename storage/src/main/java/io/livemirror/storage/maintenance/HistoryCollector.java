@@ -35,7 +35,7 @@ final class HistoryCollector {
     private final long chainTrimTimestamp;
 
     private final PinSet pins;
- private final PinSet.Prefix oldPins;
+    private final PinSet.Prefix oldPins;
     private int collapsedChunkCount;
     private int removedGroupCount;
     private boolean hasRemainingDeletions;
@@ -52,7 +52,7 @@ final class HistoryCollector {
                 .filter(timestamp -> timestamp >= windowStart)
                 .findFirst()
                 .orElse(horizon);
- oldPins = pins.new Prefix(chainTrimTimestamp);
+        oldPins = pins.new Prefix(chainTrimTimestamp);
     }
 
     /** Returns whether the step has stopped before collecting everything that it could. */

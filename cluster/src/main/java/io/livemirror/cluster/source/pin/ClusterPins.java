@@ -23,7 +23,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
@@ -32,8 +31,6 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-
-
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,7 +140,9 @@ public final class ClusterPins implements MessageReceiver {
     }
 
     public synchronized boolean isLeased(long leaseId) {
-        return leasesByTimestamp.values().stream().flatMap(List::stream).anyMatch(lease -> lease.id() == leaseId && !isRevoked(lease));
+        return leasesByTimestamp.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(lease -> lease.id() == leaseId && !isRevoked(lease));
     }
 
     /** Pins a source for a reader: in its store, through a lease, or in the checkpoint that a lease has kept. */
@@ -393,7 +392,9 @@ public final class ClusterPins implements MessageReceiver {
         }
         for (SnapshotLease lease : current.subList(keptCount, current.size())) {
             changedTimestamps.add(lease.timestampMicros());
-            leasesByTimestamp.computeIfAbsent(lease.timestampMicros(), _ -> new ArrayList<>()).add(lease);
+            leasesByTimestamp
+                    .computeIfAbsent(lease.timestampMicros(), _ -> new ArrayList<>())
+                    .add(lease);
         }
     }
 

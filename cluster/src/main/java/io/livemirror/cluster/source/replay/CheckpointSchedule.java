@@ -50,12 +50,12 @@ final class CheckpointSchedule {
         if (horizonMicros != lastHorizonMicros) {
             lastHorizonMicros = horizonMicros;
             horizonChangeMicros = nowMicros;
- horizonChangeIndex = group.getLog().getLastIndex();
+            horizonChangeIndex = group.getLog().getLastIndex();
         }
         if (checkpointCount != committed.getCheckpointCount()) {
             checkpointCount = committed.getCheckpointCount();
             previousMicros = nowMicros;
- horizonChangeIndex = hasLongHistory(nowMicros) ? Long.MAX_VALUE : horizonChangeIndex;
+            horizonChangeIndex = hasLongHistory(nowMicros) ? Long.MAX_VALUE : horizonChangeIndex;
             postpone();
         }
         long ageMicros = nowMicros - previousMicros;
@@ -65,7 +65,8 @@ final class CheckpointSchedule {
                 && committed.getState().progress().watermarkMicros() != SourceWatermark.NO_WATERMARK
                 && (ageMicros >= intervalMicros
                         || Math.min(ageMicros, nowMicros - horizonChangeMicros) >= STOPPED_HORIZON_INTERVAL_MICROS
-                        || hasLongHistory(nowMicros) || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
+                        || hasLongHistory(nowMicros)
+                        || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
     }
 
     private boolean hasLongHistory(long nowMicros) {
