@@ -1,5 +1,6 @@
 package io.livemirror.session;
 
+import io.livemirror.core.type.Values;
 import io.livemirror.core.batch.BatchStream;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.sql.relation.Relation.Column;
@@ -90,8 +91,9 @@ final class CopyEncoder {
     }
 
     private void appendField(int columnIndex, byte @Nullable [] value, boolean isAlwaysQuoted) {
-        if (columnIndex > 0) {
-            line.putByte(options.delimiter());
+        Values.checkByteCount(line.getLength());
+ if (columnIndex > 0) {
+ line.putByte(options.delimiter());
         }
         if (value == null) {
             line.putBytes(options.nullText());

@@ -53,6 +53,11 @@ final class RowSource implements AutoCloseable {
         return hasFailed;
     }
 
+    /** Returns the bytes of the batch that has been read in part. */
+    long measureRetainedBytes() {
+        return batch == null ? 0 : batch.measureBytes();
+    }
+
     OptionalLong getSnapshotMicros() {
         return snapshotMicros;
     }

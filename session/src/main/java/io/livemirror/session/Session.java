@@ -76,7 +76,8 @@ public final class Session implements AutoCloseable {
     /** Marks the session idle, and passes on each reported setting that has changed since the previous call. */
     public void enterIdleState(BiConsumer<String, String> changedSettings) {
         state.activity.setIdleState(transaction.isExplicit(), state.settings.getValue(Settings.APPLICATION_NAME));
-        if (state.settings.getState().equals(reportedState)) {
+        state.memory.shrinkRetainedBytes(measureRetainedBytes());
+ if (state.settings.getState().equals(reportedState)) {
             return;
         }
         reportedState = state.settings.getState();
@@ -183,7 +184,8 @@ public final class Session implements AutoCloseable {
         transaction.rollBack();
         state.objects.closePortals(_ -> true);
         state.objects.closeStatements();
-        state.memory.finishRequest();
+ state.memory.resizeRetainedBytes(0);
+ state.memory.finishRequest();
         ThreadBudget.setCurrent(null);
         state.service.registry.removeSession(state.activity);
     }
@@ -227,10 +229,15 @@ public final class Session implements AutoCloseable {
                 state.service.getMetrics().measureQuery(state.activity, execution);
             } else {
                 execution.run();
-            }
-        } finally {
+}
+ state.memory.resizeRetainedBytes(measureRetainedBytes());
+} finally {
             finishStatement();
         }
+    }
+
+    private long measureRetainedBytes() {
+        return state.objects.measureResultBytes() + transaction.estimateRetainedBytes();
     }
 
     private void requireUsableTransaction(Statement statement) {

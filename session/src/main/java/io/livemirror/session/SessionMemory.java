@@ -23,6 +23,7 @@ public final class SessionMemory {
 
     private long reservedBytes;
     private long requestBytes;
+ private long retainedBytes;
 
     SessionMemory(SqlService service, SessionActivity activity) {
         budget = new SessionBudget(service, activity);
@@ -61,6 +62,16 @@ public final class SessionMemory {
                 getPooledBytes(reservedBytes + byteCount),
                 "the statement (shorten it, pass long lists as array parameters, or close prepared statements and cursors)");
         reservedBytes += byteCount;
+    }
+
+    /** Sets the bytes of the results and savepoints that the session keeps between statements. */
+    void resizeRetainedBytes(long byteCount) {
+        reserveBytes(byteCount - retainedBytes);
+        retainedBytes = byteCount;
+    }
+
+    void shrinkRetainedBytes(long byteCount) {
+        resizeRetainedBytes(Math.min(byteCount, retainedBytes));
     }
 
     void releaseBytes(long byteCount) {

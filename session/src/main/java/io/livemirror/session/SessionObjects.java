@@ -14,6 +14,8 @@ public final class SessionObjects {
     private static final int ENTRY_BYTES = 512;
     private static final int PARAMETER_BYTES = 64;
     private static final int MAX_PORTAL_COUNT = 256;
+ /** The plan of a query, and the first rows of its result buffer. */
+ private static final int STARTED_PORTAL_BYTES = 16 << 10;
 
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
@@ -86,6 +88,15 @@ public final class SessionObjects {
     @Nullable
     Portal findPortal(String name) {
         return portals.get(name);
+    }
+
+    /** Returns the bytes of the started portals' results that their queries no longer reserve. */
+    long measureResultBytes() {
+        long byteCount = 0;
+        for (Portal portal : portals.values()) {
+            byteCount += portal.rows == null ? 0 : STARTED_PORTAL_BYTES + portal.rows.measureRetainedBytes();
+        }
+        return byteCount;
     }
 
     long allocateSequence() {

@@ -219,6 +219,17 @@ final class Transaction {
         savepoints.add(new Savepoint(name, settings.getState(), objects.allocateSequence(), definitions));
     }
 
+    /** Returns the bytes of the settings that only savepoints refer to. */
+    @SuppressWarnings("ReferenceEquality")
+    long estimateRetainedBytes() {
+        long byteCount = 0;
+        for (int index = 1; index < savepoints.size(); index++) {
+            SessionSettings.State saved = savepoints.get(index).settings;
+            byteCount += saved == savepoints.get(index - 1).settings ? 0 : saved.estimateBytes();
+        }
+        return byteCount;
+    }
+
     void releaseSavepoint(String name) {
         savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
     }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionSettings {
     private static final int MAX_VALUE_COUNT = 200;
+ private static final int MAX_TOTAL_LENGTH = 1 << 16;
+ private static final int BYTES_PER_ENTRY = 64;
 
     /**
      * The values at one moment.
@@ -19,7 +21,11 @@ public final class SessionSettings {
      * @param sessionValues what remains after the transaction commits
      * @param currentValues also includes the values of SET LOCAL
      */
-    public record State(Map<String, Object> sessionValues, Map<String, Object> currentValues) {}
+    public record State(Map<String, Object> sessionValues, Map<String, Object> currentValues) {
+        public long estimateBytes() {
+            return 2L * BYTES_PER_ENTRY * currentValues.size() + sumTextLengths(currentValues);
+        }
+    }
 
     private final Map<String, Object> resetValues = new HashMap<>();
     private volatile State state = new State(Map.of(), Map.of());
@@ -91,6 +97,13 @@ public final class SessionSettings {
             throw new LivemirrorException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can set at most " + MAX_VALUE_COUNT + " parameters");
         }
+        if (sumTextLengths(copy) > MAX_TOTAL_LENGTH) {
+            throw new LivemirrorException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the parameter values of a session can total at most " + MAX_TOTAL_LENGTH + " characters");
+        }
         return copy;
+    }
+
+    private static long sumTextLengths(Map<String, Object> values) {
+        return values.values().stream().mapToLong(value -> value instanceof String text ? text.length() : 0).sum();
     }
 }

@@ -1,5 +1,7 @@
 package io.livemirror.distribution.resource;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -221,6 +223,27 @@ class ResourceLimitTest {
         for (ExpensiveStatements.GeneratedStatement statement :
                 new ExpensiveStatements(SEED).generateLargestStatements().toList()) {
             runStatement(1, statement, "700ms");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "SET application.value_# = '%.8000s'",
+        "SET application.first = '%.8000s'; SET application.second = '%<.8000s'; SAVEPOINT point_#",
+        "CREATE VIEW long_# AS SELECT '%s' AS value"
+    })
+    void refusesToKeepEverMoreStateOfATransaction(String template) throws Exception {
+        String sql = template.formatted("x".repeat(500_000));
+        try (Connection connection = cluster.connect(1)) {
+            connection.setAutoCommit(false);
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 1900; index++) {
+                            Sql.execute(connection, sql.replace("#", String.valueOf(index)));
+                        }
+                    })
+                    .isInstanceOfSatisfying(SQLException.class, error -> assertRefusal(error, template));
+            connection.rollback();
+            assertThat(Sql.queryRows(connection, "SELECT 1")).containsExactly("1");
         }
     }
 

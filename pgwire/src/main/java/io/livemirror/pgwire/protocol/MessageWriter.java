@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
  */
 public final class MessageWriter {
     private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
+ private static final int MAX_IDLE_BUFFER_BYTES = 16 << 10;
 
     private final OutputStream output;
     private final OutputBuffer buffer = new OutputBuffer();
@@ -33,7 +34,7 @@ public final class MessageWriter {
         buffer.setInt(lengthIndex, buffer.getLength() - lengthIndex);
         completeLength = buffer.getLength();
         if (completeLength >= FLUSH_THRESHOLD_BYTES) {
-            flush();
+ sendMessages(4 * FLUSH_THRESHOLD_BYTES);
         }
     }
 
@@ -43,10 +44,14 @@ public final class MessageWriter {
     }
 
     public void flush() {
+ sendMessages(MAX_IDLE_BUFFER_BYTES);
+}
+
+ private void sendMessages(int maxRetainedBytes) {
         buffer.truncate(completeLength);
         completeLength = 0;
         try {
-            buffer.transferTo(output);
+            buffer.transferTo(output, maxRetainedBytes);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
