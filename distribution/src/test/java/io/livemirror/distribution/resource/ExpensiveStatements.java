@@ -84,6 +84,12 @@ final class ExpensiveStatements {
 
     private void addWideRows() {
         addStatement(
+                "list of maxima of one long value",
+                1000,
+                size -> "SELECT least(" + joinItems(size, "length(max(t) FILTER (WHERE id <= #))", ",")
+                        + ") FROM (SELECT id, repeat('a', 1000000 + id::int) t FROM wide WHERE id = 0 LIMIT 1) s",
+                _ -> 1_000_000);
+        addStatement(
                 "argument list",
                 30_000,
                 size -> "SELECT min(greatest(" + joinItems(size, "id + #", ",") + ")) FROM wide",

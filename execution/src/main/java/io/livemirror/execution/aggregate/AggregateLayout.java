@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.vector.Batch;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.plan.AggregateCall;
@@ -26,6 +27,15 @@ record AggregateLayout(
         List<DataType> types = new ArrayList<>(getKeyTypes());
         calls.forEach(call -> types.addAll(call.stateTypes()));
         return types;
+    }
+
+    /** Returns how many groups one batch may create or output. */
+    int computeMaxRowCount() {
+        int columnCount = groupColumns.size();
+        for (AggregateCall call : calls) {
+            columnCount += Math.max(1, call.stateTypes().size());
+        }
+        return groupColumns.isEmpty() ? Integer.MAX_VALUE : Batch.computeMaxRowCount(columnCount);
     }
 
     /** Returns whether every call has a state that can be written and merged. */

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
@@ -18,6 +19,10 @@ final class Aggregator {
     private static final ThreadLocal<int[]> GROUP_ID_BUFFERS =
             ThreadLocal.withInitial(() -> new int[Batch.TARGET_ROW_COUNT]);
     private static final int MAX_SEPARATE_GROUP_COUNT = 32;
+    private static final long MAX_OUTPUT_STATE_BYTES = 4 << 20;
+    /** Each call can copy its input, so more calls than this reserve their growth within a batch. */
+    private static final int MAX_UNRESERVED_CALL_COUNT = 4;
+
     private static final int[] ZERO_GROUP_IDS = new int[Batch.TARGET_ROW_COUNT];
 
     private final AggregateLayout layout;
@@ -123,9 +128,15 @@ final class Aggregator {
     }
 
     private boolean applyRows(Batch input, int[] groupIds, boolean isRemoval) {
+        long addedBytes = 0;
         for (int index = 0; index < accumulators.length; index++) {
+            long previousBytes = index < MAX_UNRESERVED_CALL_COUNT ? 0 : accumulators[index].getRetainedBytes();
             if (!applyCall(accumulators[index], index, input, groupIds, isRemoval)) {
                 return false;
+            }
+            if (index >= MAX_UNRESERVED_CALL_COUNT) {
+                addedBytes += accumulators[index].getRetainedBytes() - previousBytes;
+                ThreadBudget.reserveForVector(addedBytes, 1);
             }
         }
         return true;
@@ -202,13 +213,18 @@ final class Aggregator {
     }
 
     int getOutputBatchCount() {
-        return Math.ceilDiv(getGroupCount(), Batch.TARGET_ROW_COUNT);
+        return Math.ceilDiv(getGroupCount(), computeOutputRowCount());
+    }
+
+    private int computeOutputRowCount() {
+        return Math.min(Batch.TARGET_ROW_COUNT, layout.computeMaxRowCount());
     }
 
     /** Returns keys followed by states or results. With mergeable states, several threads may call it at once. */
     Batch readOutput(int batchIndex, boolean readsStates) {
-        int firstGroupId = batchIndex * Batch.TARGET_ROW_COUNT;
-        return readGroups(firstGroupId, Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroupId), readsStates);
+        int rowCount = computeOutputRowCount();
+ int firstGroupId = batchIndex * rowCount;
+ return readGroups(firstGroupId, Math.min(rowCount, getGroupCount() - firstGroupId), readsStates);
     }
 
     private Batch readGroups(int firstGroupId, int count, boolean readsStates) {
@@ -227,8 +243,11 @@ final class Aggregator {
     }
 
     void writeOutput(boolean writesStates, Consumer<Batch> consumer) {
-        for (int batchIndex = 0; batchIndex < getOutputBatchCount(); batchIndex++) {
-            consumer.accept(readOutput(batchIndex, writesStates));
+        int groupCount = getGroupCount();
+        int rowCount = Math.clamp(MAX_OUTPUT_STATE_BYTES * groupCount / (getStateBytes() + 1), 1, computeOutputRowCount());
+        for (int firstGroupId = 0; firstGroupId < groupCount; firstGroupId += rowCount) {
+            ThreadBudget.checkCancellation();
+            consumer.accept(readGroups(firstGroupId, Math.min(rowCount, groupCount - firstGroupId), writesStates));
         }
     }
 

@@ -30,7 +30,10 @@ final class GroupTable {
     /** Shared by a thread's tables, because the aggregate cache holds thousands of small ones. */
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
 
-    private final KeyColumn[] columns;
+    /** A thread would keep the workspace of more key columns after their query has ended. */
+ private static final int MAX_SHARED_COLUMN_COUNT = 16;
+
+ private final KeyColumn[] columns;
     private int expectedGroupCount;
     private int groupCount;
     /** The largest direct index that is worth its memory however few the groups are. */
@@ -109,8 +112,8 @@ final class GroupTable {
         if (rowCount == 0 || (hashSlots.length > 0 && keys.length == 1 && tryAssignRuns(keys[0], rowCount, groupIds))) {
             return;
         }
-        Workspace workspace = WORKSPACES.get();
-        workspace.reserve(columns.length, rowCount);
+        Workspace workspace = columns.length > MAX_SHARED_COLUMN_COUNT ? new Workspace() : WORKSPACES.get();
+ workspace.reserve(columns.length, rowCount);
         Input[] inputs = new Input[columns.length];
         for (int index = 0; index < columns.length; index++) {
             inputs[index] = columns[index].convertValues(keys[index], rowCount, workspace.codes[index]);

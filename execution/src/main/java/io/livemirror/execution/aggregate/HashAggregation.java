@@ -43,7 +43,10 @@ final class HashAggregation implements BlockingOperator {
     /** Smaller tables are not reserved, so that they need no atomic operation and never have to spill. */
     private static final int MIN_RESERVED_BYTES = 1 << 17;
 
-    private static final int SPARSE_SLOTS_PER_ROW = 16;
+    /** A table doubles before it is reserved, so one may take only this fraction of its query's memory. */
+ private static final int MAX_TABLE_SHARE_DIVISOR = 6;
+
+ private static final int SPARSE_SLOTS_PER_ROW = 16;
     private static final int MAX_SPARSE_SLOT_COUNT = 1 << 19;
     private static final int MAX_SERIAL_MERGE_BYTES = 2 << 20;
     /** A final step merges larger states only once, in their partition. */
@@ -53,6 +56,7 @@ final class HashAggregation implements BlockingOperator {
     private final boolean readsStates;
     private final boolean writesStates;
     private final boolean hasMergeableStates;
+ private final int maxRowCount;
     private final OperatorContext context;
     private final List<ThreadSink> sinks = new ArrayList<>();
     private final KeySample sample = new KeySample();
@@ -79,6 +83,7 @@ final class HashAggregation implements BlockingOperator {
         this.writesStates = writesStates;
         this.context = context;
         hasMergeableStates = layout.hasMergeableStates();
+ maxRowCount = layout.computeMaxRowCount();
         partitionKeys = hasMergeableStates
                 ? KeyColumns.ofAllColumns(layout.getKeyTypes())
                 : KeyColumns.ofInput(layout.inputTypes(), layout.groupColumns());
@@ -161,8 +166,12 @@ final class HashAggregation implements BlockingOperator {
                 getWriter().accept(batch);
                 return;
             }
-            if (bypassesTable) {
-                outputStates(readsStates ? batch : aggregator.convertToStates(batch));
+            if (batch.rowCount() > maxRowCount) {
+ batch.splitByRowCount(maxRowCount, this::accept);
+ return;
+}
+ if (bypassesTable) {
+ outputStates(readsStates ? batch : aggregator.convertToStates(batch));
                 bypassesTable = !tryGrowLimit();
                 return;
             }
@@ -184,6 +193,9 @@ final class HashAggregation implements BlockingOperator {
                 aggregator.addRows(batch);
             }
             if (layout.groupColumns().isEmpty()) {
+                if (computeReservedBytes(aggregator) > 0) {
+                    getReservation().resize(computeReservedBytes(aggregator), PartitionAggregation.PURPOSE);
+                }
                 return;
             }
             double reduction = 1 - aggregator.getGroupCount() / (double) tableRowCount;
@@ -233,13 +245,15 @@ final class HashAggregation implements BlockingOperator {
 
         private boolean tryReserve() {
             long byteCount = computeReservedBytes(aggregator);
-            if (byteCount == 0) {
-                return true;
-            }
+            return byteCount == 0
+                    || (byteCount <= getReservation().getLimitBytes() / MAX_TABLE_SHARE_DIVISOR && getReservation().tryResize(byteCount));
+        }
+
+        private MemoryReservation getReservation() {
             if (reservation == null) {
                 reservation = context.createReservation();
             }
-            return reservation.tryResize(byteCount);
+            return reservation;
         }
 
         private PartitionedRows.Writer getWriter() {

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
@@ -17,7 +18,7 @@ final class PartitionAggregation implements MorselSource {
     private static final int MAX_REUSED_TABLE_BYTES = 16 << 20;
     private static final int MAX_PARTITION_LEVEL = 3;
     private static final int MAX_EXPECTED_GROUP_COUNT = 1 << 15;
-    private static final String PURPOSE = "an aggregation";
+    static final String PURPOSE = "an aggregation";
 
     private final AggregateLayout layout;
     private final PartitionedRows input;
@@ -58,7 +59,8 @@ final class PartitionAggregation implements MorselSource {
     /** One thread's table for the partitions that it merges. Its arrays stay in the cache from one to the next. */
     private final class PartitionMerger {
         private final MemoryReservation reservation = context.createReservation();
-        private Aggregator aggregator = new Aggregator(layout);
+        private final int maxRowCount = layout.computeMaxRowCount();
+ private Aggregator aggregator = new Aggregator(layout);
 
         void aggregatePartition(PartitionedRows rows, int partitionIndex, BatchSink output) {
             long tableBytes = rows.estimateBytes(partitionIndex) * TABLE_EXPANSION_FACTOR;
@@ -70,14 +72,7 @@ final class PartitionAggregation implements MorselSource {
                 return;
             }
             aggregator.expectGroups((int) Math.min(MAX_EXPECTED_GROUP_COUNT, rows.getRowCount(partitionIndex) / 2));
-            rows.readPartition(partitionIndex, batch -> {
-                if (readsStates) {
-                    aggregator.mergeStates(batch);
-                } else {
-                    aggregator.addRows(batch);
-                }
-                reservation.resize(HashAggregation.computeReservedBytes(aggregator), PURPOSE);
-            });
+            rows.readPartition(partitionIndex, this::addBatch);
             if (writesStates) {
                 aggregator.writeOutput(true, output::accept);
             } else {
@@ -88,6 +83,17 @@ final class PartitionAggregation implements MorselSource {
                 aggregator = new Aggregator(layout);
             } else {
                 aggregator.clear();
+            }
+            reservation.resize(HashAggregation.computeReservedBytes(aggregator), PURPOSE);
+        }
+
+        private void addBatch(Batch batch) {
+            if (batch.rowCount() > maxRowCount) {
+                batch.splitByRowCount(maxRowCount, this::addBatch);
+            } else if (readsStates) {
+                aggregator.mergeStates(batch);
+            } else {
+                aggregator.addRows(batch);
             }
             reservation.resize(HashAggregation.computeReservedBytes(aggregator), PURPOSE);
         }
