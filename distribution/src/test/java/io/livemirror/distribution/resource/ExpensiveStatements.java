@@ -190,6 +190,10 @@ final class ExpensiveStatements {
                 "WITH RECURSIVE r (x) AS (SELECT 1 UNION SELECT 2 * x + b FROM r, (VALUES (0), (1)) v (b) WHERE 2 * x + b <= #) SELECT count(*) FROM r",
                 50_000_000,
                 size -> size);
+        addQuery(
+                "SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY lpad(x::text, #)) n FROM generate_series(1, 100) x) s",
+                5_000_000,
+                _ -> 100);
         addQuery("SELECT count(*) FROM unnest(string_to_array(repeat('a,', #), ','))", 10_000_000, size -> size + 1);
         addQuery(
                 "SELECT count(DISTINCT md5(body)), max(length(attachment)) FROM document WHERE id < #", 100, _ -> null);

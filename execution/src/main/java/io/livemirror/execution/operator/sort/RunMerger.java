@@ -1,5 +1,6 @@
 package io.livemirror.execution.operator.sort;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
@@ -12,6 +13,8 @@ final class RunMerger {
     private final SortOrder order;
     private final Cursor[] heap;
     private int heapSize;
+ /** The bytes by which long rows make the cursors' batches larger than usual. */
+ private long totalExcessBytes;
 
     private final class Cursor {
         final SortedRun run;
@@ -19,10 +22,11 @@ final class RunMerger {
         Batch batch;
         ColumnVector[] keys;
         int row;
+ long excessBytes;
 
-        Cursor(SortedRun run) {
+ Cursor(SortedRun run) {
             this.run = run;
-            batch = run.batchReader().apply(nextBatchIndex++);
+ batch = readNextBatch();
             keys = order.getKeyVectors(batch);
         }
 
@@ -33,10 +37,19 @@ final class RunMerger {
             if (nextBatchIndex == run.batchCount()) {
                 return false;
             }
-            batch = run.batchReader().apply(nextBatchIndex++);
+            batch = readNextBatch();
             keys = order.getKeyVectors(batch);
             row = 0;
             return true;
+        }
+
+        private Batch readNextBatch() {
+            Batch next = run.batchReader().apply(nextBatchIndex++);
+            totalExcessBytes -= excessBytes;
+            excessBytes = Math.max(0, next.measureBytes() - 2L * SortedRun.BATCH_BYTES);
+            totalExcessBytes += excessBytes;
+            ThreadBudget.reserveForVector(totalExcessBytes, 1);
+            return next;
         }
 
         boolean isBefore(Cursor other) {
