@@ -34,7 +34,7 @@ public final class MessageWriter {
         buffer.setInt(lengthIndex, buffer.getLength() - lengthIndex);
         completeLength = buffer.getLength();
         if (completeLength >= FLUSH_THRESHOLD_BYTES) {
- sendMessages(4 * FLUSH_THRESHOLD_BYTES);
+ sendMessages();
         }
     }
 
@@ -44,10 +44,11 @@ public final class MessageWriter {
     }
 
     public void flush() {
- sendMessages(MAX_IDLE_BUFFER_BYTES);
+ sendMessages();
+ buffer.clear(MAX_IDLE_BUFFER_BYTES);
 }
 
- private void sendMessages(int maxRetainedBytes) {
+ private void sendMessages() {
         buffer.truncate(completeLength);
         completeLength = 0;
         try {
