@@ -1,7 +1,7 @@
 package io.livemirror.session;
 
-import io.livemirror.core.type.Values;
 import io.livemirror.core.batch.BatchStream;
+import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.sql.relation.Relation.Column;
 import java.nio.charset.StandardCharsets;
@@ -92,8 +92,8 @@ final class CopyEncoder {
 
     private void appendField(int columnIndex, byte @Nullable [] value, boolean isAlwaysQuoted) {
         Values.checkByteCount(line.getLength());
- if (columnIndex > 0) {
- line.putByte(options.delimiter());
+        if (columnIndex > 0) {
+            line.putByte(options.delimiter());
         }
         if (value == null) {
             line.putBytes(options.nullText());

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A growable buffer of the protocol's big-endian field types. */
 public final class OutputBuffer {
     private static final int INITIAL_CAPACITY = 2048;
- private static final int MAX_RETAINED_CAPACITY = 256 << 10;
-    
+    private static final int MAX_RETAINED_CAPACITY = 256 << 10;
 
     private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY);
 
@@ -69,14 +68,14 @@ public final class OutputBuffer {
     }
 
     /** Writes and removes the content, and releases the memory that a large row needed. */
- public void transferTo(OutputStream output) throws IOException {
+    public void transferTo(OutputStream output) throws IOException {
         output.write(buffer.array(), 0, buffer.position());
         clear(MAX_RETAINED_CAPACITY);
-}
+    }
 
-/** Removes the content, and releases the memory if it exceeds {@code maxRetainedBytes}. */
- public void clear(int maxRetainedBytes) {
- buffer = buffer.capacity() > maxRetainedBytes ? ByteBuffer.allocate(INITIAL_CAPACITY) : buffer.clear();
+    /** Removes the content, and releases the memory if it exceeds {@code maxRetainedBytes}. */
+    public void clear(int maxRetainedBytes) {
+        buffer = buffer.capacity() > maxRetainedBytes ? ByteBuffer.allocate(INITIAL_CAPACITY) : buffer.clear();
     }
 
     private ByteBuffer reserveBytes(int byteCount) {

@@ -77,7 +77,7 @@ public final class Session implements AutoCloseable {
     public void enterIdleState(BiConsumer<String, String> changedSettings) {
         state.activity.setIdleState(transaction.isExplicit(), state.settings.getValue(Settings.APPLICATION_NAME));
         state.memory.shrinkRetainedBytes(measureRetainedBytes());
- if (state.settings.getState().equals(reportedState)) {
+        if (state.settings.getState().equals(reportedState)) {
             return;
         }
         reportedState = state.settings.getState();
@@ -184,8 +184,8 @@ public final class Session implements AutoCloseable {
         transaction.rollBack();
         state.objects.closePortals(_ -> true);
         state.objects.closeStatements();
- state.memory.resizeRetainedBytes(0);
- state.memory.finishRequest();
+        state.memory.resizeRetainedBytes(0);
+        state.memory.finishRequest();
         ThreadBudget.setCurrent(null);
         state.service.registry.removeSession(state.activity);
     }
@@ -229,9 +229,9 @@ public final class Session implements AutoCloseable {
                 state.service.getMetrics().measureQuery(state.activity, execution);
             } else {
                 execution.run();
-}
- state.memory.resizeRetainedBytes(measureRetainedBytes());
-} finally {
+            }
+            state.memory.resizeRetainedBytes(measureRetainedBytes());
+        } finally {
             finishStatement();
         }
     }

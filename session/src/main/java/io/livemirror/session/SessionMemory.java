@@ -23,7 +23,7 @@ public final class SessionMemory {
 
     private long reservedBytes;
     private long requestBytes;
- private long retainedBytes;
+    private long retainedBytes;
 
     SessionMemory(SqlService service, SessionActivity activity) {
         budget = new SessionBudget(service, activity);

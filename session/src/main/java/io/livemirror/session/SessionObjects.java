@@ -14,8 +14,8 @@ public final class SessionObjects {
     private static final int ENTRY_BYTES = 512;
     private static final int PARAMETER_BYTES = 64;
     private static final int MAX_PORTAL_COUNT = 256;
- /** The plan of a query, and the first rows of its result buffer. */
- private static final int STARTED_PORTAL_BYTES = 16 << 10;
+    /** The plan of a query, and the first rows of its result buffer. */
+    private static final int STARTED_PORTAL_BYTES = 16 << 10;
 
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();

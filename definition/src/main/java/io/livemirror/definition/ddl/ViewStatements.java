@@ -16,9 +16,9 @@ import java.util.Map;
 /** CREATE VIEW, and the protection of views against changes to what they read. */
 final class ViewStatements {
     /** Every node keeps the catalog on its heap. */
- private static final int MAX_TOTAL_TEXT_LENGTH = 8 << 20;
+    private static final int MAX_TOTAL_TEXT_LENGTH = 8 << 20;
 
- private ViewStatements() {}
+    private ViewStatements() {}
 
     static CatalogChange compileCreate(CreateView create, SearchPath searchPath) {
         return new CatalogChange("CREATE VIEW", (editor, notices) -> {
@@ -41,7 +41,7 @@ final class ViewStatements {
                     create.queryText(),
                     body.relationIds());
             editor.putView(view);
- checkTotalLength(editor.getCatalog());
+            checkTotalLength(editor.getCatalog());
             if (replaced != null) {
                 requireCompatibleReplacement(catalog, editor.getCatalog(), replaced, view);
             }
@@ -86,10 +86,14 @@ final class ViewStatements {
     }
 
     private static void checkTotalLength(Catalog catalog) {
-        long totalLength = catalog.views().values().stream().mapToLong(view -> view.queryText().length()).sum();
+        long totalLength = catalog.views().values().stream()
+                .mapToLong(view -> view.queryText().length())
+                .sum();
         if (totalLength > MAX_TOTAL_TEXT_LENGTH) {
-            throw new LivemirrorException(SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the queries of all views would have %d characters, and the limit is %d".formatted(totalLength, MAX_TOTAL_TEXT_LENGTH));
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the queries of all views would have %d characters, and the limit is %d"
+                            .formatted(totalLength, MAX_TOTAL_TEXT_LENGTH));
         }
     }
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionSettings {
     private static final int MAX_VALUE_COUNT = 200;
- private static final int MAX_TOTAL_LENGTH = 1 << 16;
- private static final int BYTES_PER_ENTRY = 64;
+    private static final int MAX_TOTAL_LENGTH = 1 << 16;
+    private static final int BYTES_PER_ENTRY = 64;
 
     /**
      * The values at one moment.
@@ -98,12 +98,16 @@ public final class SessionSettings {
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can set at most " + MAX_VALUE_COUNT + " parameters");
         }
         if (sumTextLengths(copy) > MAX_TOTAL_LENGTH) {
-            throw new LivemirrorException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the parameter values of a session can total at most " + MAX_TOTAL_LENGTH + " characters");
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the parameter values of a session can total at most " + MAX_TOTAL_LENGTH + " characters");
         }
         return copy;
     }
 
     private static long sumTextLengths(Map<String, Object> values) {
-        return values.values().stream().mapToLong(value -> value instanceof String text ? text.length() : 0).sum();
+        return values.values().stream()
+                .mapToLong(value -> value instanceof String text ? text.length() : 0)
+                .sum();
     }
 }

@@ -1,7 +1,5 @@
 package io.livemirror.distribution.resource;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +36,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Expensive statements and transactions against nodes with the least permitted memory. {@code -Dlivemirror.stressSeconds=1800}
@@ -227,11 +227,12 @@ class ResourceLimitTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SET application.value_# = '%.8000s'",
-        "SET application.first = '%.8000s'; SET application.second = '%<.8000s'; SAVEPOINT point_#",
-        "CREATE VIEW long_# AS SELECT '%s' AS value"
-    })
+    @ValueSource(
+            strings = {
+                "SET application.value_# = '%.8000s'",
+                "SET application.first = '%.8000s'; SET application.second = '%<.8000s'; SAVEPOINT point_#",
+                "CREATE VIEW long_# AS SELECT '%s' AS value"
+            })
     void refusesToKeepEverMoreStateOfATransaction(String template) throws Exception {
         String sql = template.formatted("x".repeat(500_000));
         try (Connection connection = cluster.connect(1)) {

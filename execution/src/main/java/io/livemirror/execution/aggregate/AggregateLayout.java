@@ -1,7 +1,7 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.vector.Batch;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.plan.AggregateCall;
 import io.livemirror.execution.plan.PlanNode.Aggregate;

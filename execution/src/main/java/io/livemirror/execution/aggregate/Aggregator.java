@@ -223,8 +223,8 @@ final class Aggregator {
     /** Returns keys followed by states or results. With mergeable states, several threads may call it at once. */
     Batch readOutput(int batchIndex, boolean readsStates) {
         int rowCount = computeOutputRowCount();
- int firstGroupId = batchIndex * rowCount;
- return readGroups(firstGroupId, Math.min(rowCount, getGroupCount() - firstGroupId), readsStates);
+        int firstGroupId = batchIndex * rowCount;
+        return readGroups(firstGroupId, Math.min(rowCount, getGroupCount() - firstGroupId), readsStates);
     }
 
     private Batch readGroups(int firstGroupId, int count, boolean readsStates) {
@@ -244,7 +244,8 @@ final class Aggregator {
 
     void writeOutput(boolean writesStates, Consumer<Batch> consumer) {
         int groupCount = getGroupCount();
-        int rowCount = Math.clamp(MAX_OUTPUT_STATE_BYTES * groupCount / (getStateBytes() + 1), 1, computeOutputRowCount());
+        int rowCount =
+                Math.clamp(MAX_OUTPUT_STATE_BYTES * groupCount / (getStateBytes() + 1), 1, computeOutputRowCount());
         for (int firstGroupId = 0; firstGroupId < groupCount; firstGroupId += rowCount) {
             ThreadBudget.checkCancellation();
             consumer.accept(readGroups(firstGroupId, Math.min(rowCount, groupCount - firstGroupId), writesStates));

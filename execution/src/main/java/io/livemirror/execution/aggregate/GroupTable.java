@@ -31,9 +31,9 @@ final class GroupTable {
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
 
     /** A thread would keep the workspace of more key columns after their query has ended. */
- private static final int MAX_SHARED_COLUMN_COUNT = 16;
+    private static final int MAX_SHARED_COLUMN_COUNT = 16;
 
- private final KeyColumn[] columns;
+    private final KeyColumn[] columns;
     private int expectedGroupCount;
     private int groupCount;
     /** The largest direct index that is worth its memory however few the groups are. */
@@ -113,7 +113,7 @@ final class GroupTable {
             return;
         }
         Workspace workspace = columns.length > MAX_SHARED_COLUMN_COUNT ? new Workspace() : WORKSPACES.get();
- workspace.reserve(columns.length, rowCount);
+        workspace.reserve(columns.length, rowCount);
         Input[] inputs = new Input[columns.length];
         for (int index = 0; index < columns.length; index++) {
             inputs[index] = columns[index].convertValues(keys[index], rowCount, workspace.codes[index]);

@@ -44,9 +44,9 @@ final class HashAggregation implements BlockingOperator {
     private static final int MIN_RESERVED_BYTES = 1 << 17;
 
     /** A table doubles before it is reserved, so one may take only this fraction of its query's memory. */
- private static final int MAX_TABLE_SHARE_DIVISOR = 6;
+    private static final int MAX_TABLE_SHARE_DIVISOR = 6;
 
- private static final int SPARSE_SLOTS_PER_ROW = 16;
+    private static final int SPARSE_SLOTS_PER_ROW = 16;
     private static final int MAX_SPARSE_SLOT_COUNT = 1 << 19;
     private static final int MAX_SERIAL_MERGE_BYTES = 2 << 20;
     /** A final step merges larger states only once, in their partition. */
@@ -56,7 +56,7 @@ final class HashAggregation implements BlockingOperator {
     private final boolean readsStates;
     private final boolean writesStates;
     private final boolean hasMergeableStates;
- private final int maxRowCount;
+    private final int maxRowCount;
     private final OperatorContext context;
     private final List<ThreadSink> sinks = new ArrayList<>();
     private final KeySample sample = new KeySample();
@@ -83,7 +83,7 @@ final class HashAggregation implements BlockingOperator {
         this.writesStates = writesStates;
         this.context = context;
         hasMergeableStates = layout.hasMergeableStates();
- maxRowCount = layout.computeMaxRowCount();
+        maxRowCount = layout.computeMaxRowCount();
         partitionKeys = hasMergeableStates
                 ? KeyColumns.ofAllColumns(layout.getKeyTypes())
                 : KeyColumns.ofInput(layout.inputTypes(), layout.groupColumns());
@@ -167,11 +167,11 @@ final class HashAggregation implements BlockingOperator {
                 return;
             }
             if (batch.rowCount() > maxRowCount) {
- batch.splitByRowCount(maxRowCount, this::accept);
- return;
-}
- if (bypassesTable) {
- outputStates(readsStates ? batch : aggregator.convertToStates(batch));
+                batch.splitByRowCount(maxRowCount, this::accept);
+                return;
+            }
+            if (bypassesTable) {
+                outputStates(readsStates ? batch : aggregator.convertToStates(batch));
                 bypassesTable = !tryGrowLimit();
                 return;
             }
@@ -246,7 +246,8 @@ final class HashAggregation implements BlockingOperator {
         private boolean tryReserve() {
             long byteCount = computeReservedBytes(aggregator);
             return byteCount == 0
-                    || (byteCount <= getReservation().getLimitBytes() / MAX_TABLE_SHARE_DIVISOR && getReservation().tryResize(byteCount));
+                    || (byteCount <= getReservation().getLimitBytes() / MAX_TABLE_SHARE_DIVISOR
+                            && getReservation().tryResize(byteCount));
         }
 
         private MemoryReservation getReservation() {

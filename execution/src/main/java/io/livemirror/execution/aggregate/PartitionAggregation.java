@@ -60,7 +60,7 @@ final class PartitionAggregation implements MorselSource {
     private final class PartitionMerger {
         private final MemoryReservation reservation = context.createReservation();
         private final int maxRowCount = layout.computeMaxRowCount();
- private Aggregator aggregator = new Aggregator(layout);
+        private Aggregator aggregator = new Aggregator(layout);
 
         void aggregatePartition(PartitionedRows rows, int partitionIndex, BatchSink output) {
             long tableBytes = rows.estimateBytes(partitionIndex) * TABLE_EXPANSION_FACTOR;

@@ -11,7 +11,7 @@ import java.io.UncheckedIOException;
  */
 public final class MessageWriter {
     private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
- private static final int MAX_IDLE_BUFFER_BYTES = 16 << 10;
+    private static final int MAX_IDLE_BUFFER_BYTES = 16 << 10;
 
     private final OutputStream output;
     private final OutputBuffer buffer = new OutputBuffer();
@@ -34,7 +34,7 @@ public final class MessageWriter {
         buffer.setInt(lengthIndex, buffer.getLength() - lengthIndex);
         completeLength = buffer.getLength();
         if (completeLength >= FLUSH_THRESHOLD_BYTES) {
- sendMessages();
+            sendMessages();
         }
     }
 
@@ -44,15 +44,15 @@ public final class MessageWriter {
     }
 
     public void flush() {
- sendMessages();
- buffer.clear(MAX_IDLE_BUFFER_BYTES);
-}
+        sendMessages();
+        buffer.clear(MAX_IDLE_BUFFER_BYTES);
+    }
 
- private void sendMessages() {
+    private void sendMessages() {
         buffer.truncate(completeLength);
         completeLength = 0;
         try {
-            buffer.transferTo(output, maxRetainedBytes);
+            buffer.transferTo(output);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

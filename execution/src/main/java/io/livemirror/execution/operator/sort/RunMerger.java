@@ -1,7 +1,7 @@
 package io.livemirror.execution.operator.sort;
 
-import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.batch.BatchBuilder;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.operator.BatchSink;
@@ -13,8 +13,8 @@ final class RunMerger {
     private final SortOrder order;
     private final Cursor[] heap;
     private int heapSize;
- /** The bytes by which long rows make the cursors' batches larger than usual. */
- private long totalExcessBytes;
+    /** The bytes by which long rows make the cursors' batches larger than usual. */
+    private long totalExcessBytes;
 
     private final class Cursor {
         final SortedRun run;
@@ -22,11 +22,11 @@ final class RunMerger {
         Batch batch;
         ColumnVector[] keys;
         int row;
- long excessBytes;
+        long excessBytes;
 
- Cursor(SortedRun run) {
+        Cursor(SortedRun run) {
             this.run = run;
- batch = readNextBatch();
+            batch = readNextBatch();
             keys = order.getKeyVectors(batch);
         }
 
