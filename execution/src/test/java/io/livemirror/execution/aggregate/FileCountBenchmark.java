@@ -38,6 +38,8 @@ public final class FileCountBenchmark {
     private final Map<String, List<Long>> nanosByName = new TreeMap<>();
     private final ParcelStore parcels;
     private final ThreadedContext context;
+ private long maxTaskNanos;
+ private long maxTaskOutputBytes;
 
     private FileCountBenchmark(ParcelStore parcels, Path directory) {
         this.parcels = parcels;
@@ -47,11 +49,22 @@ public final class FileCountBenchmark {
     public static void main(String[] arguments) throws IOException {
         Path directory = Files.createTempDirectory("file-count");
         try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), FILE_ROW_COUNT)) {
-            parcels.loadRows(Long.parseLong(arguments[0]) * FILE_ROW_COUNT);
-            new FileCountBenchmark(parcels, directory).runBenchmark(Integer.parseInt(arguments[1]));
+            FileCountBenchmark benchmark = new FileCountBenchmark(parcels, directory);
+ parcels.taskRunner = benchmark::measureTask;
+ parcels.loadRows(Long.parseLong(arguments[0]) * FILE_ROW_COUNT);
+ benchmark.runBenchmark(Integer.parseInt(arguments[1]));
         } finally {
             Disk.LOCAL.deleteRecursively(directory);
         }
+    }
+
+    /** The load counts too, because it has the largest merges of index runs. */
+    private void measureTask(Runnable task) {
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        long startBytes = parcels.dataBytes;
+        task.run();
+        maxTaskNanos = Math.max(maxTaskNanos, THREADS.getCurrentThreadCpuTime() - startNanos);
+        maxTaskOutputBytes = Math.max(maxTaskOutputBytes, parcels.dataBytes - startBytes);
     }
 
     private void runBenchmark(int seconds) {
@@ -71,7 +84,8 @@ public final class FileCountBenchmark {
                 parcels.store.getTableStatistics().getFirst().fileCount(),
                 parcels.metadataBytes / parcels.checkpointCount,
                 parcels.dataBytes / parcels.checkpointCount);
-        nanosByName.forEach((name, nanos) -> {
+        System.out.printf("largest background task: %d ms, %d bytes%n", maxTaskNanos / 1_000_000, maxTaskOutputBytes);
+ nanosByName.forEach((name, nanos) -> {
             nanos.sort(null);
             System.out.printf("%s in microseconds:", name);
             for (double percentile : new double[] {50, 99, 99.99, 100}) {

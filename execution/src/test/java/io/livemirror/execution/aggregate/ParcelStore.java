@@ -87,6 +87,8 @@ final class ParcelStore implements StoreListener, Clock, AutoCloseable {
     /** Runs each step of the replay thread. */
     Consumer<Runnable> stepRunner = Runnable::run;
 
+    Consumer<Runnable> taskRunner = Runnable::run;
+
     final StorageEngine engine;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final ChangeRow row = new ChangeRow(SCHEMA);
@@ -159,7 +161,7 @@ final class ParcelStore implements StoreListener, Clock, AutoCloseable {
 
     private void runTasks() {
         while (!tasks.isEmpty()) {
-            tasks.remove().run();
+            taskRunner.accept(tasks.remove());
         }
     }
 
