@@ -57,11 +57,15 @@ final class AggregateCache {
     /** The shapes of the queries, with their constants, are bounded apart from their partials. */
     private static final long MAX_SHAPE_BYTES = HeapShare.AGGREGATE_CACHE.getBytes() / 8;
 
+    /** The first scans of standby sources wait this long after one that a client waits for. */
+    private static final long STANDBY_SCAN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final int minPartialRowCount;
     private final DeletedRowCache deletedRows;
     private final long limitBytes;
     private final Clock clock;
     private final AtomicLong retainedBytes = new AtomicLong();
+    private volatile long nextStandbyScanNanos;
     private final Map<Shape, List<Query>> queriesByShape = new HashMap<>();
     private final SequencedSet<Query> queriesByLastUse = new LinkedHashSet<>();
     private long totalShapeBytes;
@@ -75,6 +79,7 @@ final class AggregateCache {
         deletedRows = new DeletedRowCache(totalLimitBytes / DELETED_ROW_SHARE_DIVISOR, clock);
         limitBytes = totalLimitBytes - totalLimitBytes / DELETED_ROW_SHARE_DIVISOR;
         this.clock = clock;
+        nextStandbyScanNanos = clock.getMonotonicNanos();
     }
 
     long getRetainedBytes() {
@@ -226,6 +231,14 @@ final class AggregateCache {
             }
             standbyNanos = nowNanos;
             return ++standbyNumber;
+        }
+
+        void recordLongScan() {
+            nextStandbyScanNanos = clock.getMonotonicNanos() + STANDBY_SCAN_DELAY_NANOS;
+        }
+
+        boolean mayScanStandbySources() {
+            return clock.getMonotonicNanos() - nextStandbyScanNanos >= 0;
         }
 
         void countChangedRows(long rowCount) {

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.io.IoClass;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
@@ -11,12 +12,16 @@ import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.Aggregate.Step;
 import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.storage.TableHistory;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of aggregation for the executor. */
 public final class Aggregations {
+    /** A scan of this many rows takes about a second of CPU time. */
+    private static final long MIN_LONG_SCAN_ROW_COUNT = 1 << 26;
+
     private Aggregations() {}
 
     public static BlockingOperator create(Aggregate node, OperatorContext context) {
@@ -72,6 +77,10 @@ public final class Aggregations {
         }
         ScanAggregate query = ScanAggregate.tryCreate(node, context.getEvaluationContext());
         AggregateCache.Query cached = query == null ? null : AggregateCache.SHARED.findQuery(query);
+        if (query != null && cached == null && isLongFreshScan(query, sources)) {
+            // It is probably a dashboard, and the cache keeps what it has scanned even if it times out.
+            cached = AggregateCache.SHARED.findQuery(query);
+        }
         if (query == null || cached == null) {
             return null;
         }
@@ -80,6 +89,19 @@ public final class Aggregations {
         }
 
         return tryRunCached(node, query, cached, sources, context);
+    }
+
+    private static boolean isLongFreshScan(ScanAggregate query, List<PinnedSource> sources) {
+        if (IoClass.getCurrent() != IoClass.FRESH_QUERY) {
+            return false;
+        }
+        long idCount = 0;
+        for (PinnedSource source : sources) {
+            TableHistory history =
+                    source.pin().findHistory(query.shape().scan().table().id());
+            idCount += history == null ? 0 : history.getEndRowId() - history.getFloorRowId();
+        }
+        return idCount >= MIN_LONG_SCAN_ROW_COUNT;
     }
 
     static @Nullable MorselSource tryRunCached(
@@ -91,7 +113,11 @@ public final class Aggregations {
         SharedPartial shared = query.findSharedPartial();
         if (shared == null) {
             CachedScan scan = new CachedScan(aggregate, query, sources, context);
-            context.expectRows(scan.countUncachedRows() + query.getLastRun().estimateCorrectionCost());
+            long uncachedRowCount = scan.countUncachedRows();
+            if (uncachedRowCount >= MIN_LONG_SCAN_ROW_COUNT / 2) {
+                query.recordLongScan();
+            }
+            context.expectRows(uncachedRowCount + query.getLastRun().estimateCorrectionCost());
             return mergeStates(node, scan, context);
         }
         List<Batch> batches = shared.tryComputeStates(aggregate, sources, context);

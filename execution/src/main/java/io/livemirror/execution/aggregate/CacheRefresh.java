@@ -85,7 +85,10 @@ public final class CacheRefresh {
         if (shared != null) {
             shared.refreshSource(aggregate, source, context);
         } else if (standbyNumber == 0 || !isSmallSource(source)) {
-            new CachedScan(aggregate, query, List.of(source), context).updatePartials(this::isObsolete);
+            CachedScan scan = new CachedScan(aggregate, query, List.of(source), context);
+            if (standbyNumber == 0 || query.mayScanStandbySources() || scan.countUncachedRows() == 0) {
+                scan.updatePartials(this::isObsolete);
+            }
         }
     }
 

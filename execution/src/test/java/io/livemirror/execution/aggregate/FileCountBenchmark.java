@@ -38,8 +38,8 @@ public final class FileCountBenchmark {
     private final Map<String, List<Long>> nanosByName = new TreeMap<>();
     private final ParcelStore parcels;
     private final ThreadedContext context;
- private long maxTaskNanos;
- private long maxTaskOutputBytes;
+    private long maxTaskNanos;
+    private long maxTaskOutputBytes;
 
     private FileCountBenchmark(ParcelStore parcels, Path directory) {
         this.parcels = parcels;
@@ -50,9 +50,9 @@ public final class FileCountBenchmark {
         Path directory = Files.createTempDirectory("file-count");
         try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), FILE_ROW_COUNT)) {
             FileCountBenchmark benchmark = new FileCountBenchmark(parcels, directory);
- parcels.taskRunner = benchmark::measureTask;
- parcels.loadRows(Long.parseLong(arguments[0]) * FILE_ROW_COUNT);
- benchmark.runBenchmark(Integer.parseInt(arguments[1]));
+            parcels.taskRunner = benchmark::measureTask;
+            parcels.loadRows(Long.parseLong(arguments[0]) * FILE_ROW_COUNT);
+            benchmark.runBenchmark(Integer.parseInt(arguments[1]));
         } finally {
             Disk.LOCAL.deleteRecursively(directory);
         }
@@ -85,7 +85,7 @@ public final class FileCountBenchmark {
                 parcels.metadataBytes / parcels.checkpointCount,
                 parcels.dataBytes / parcels.checkpointCount);
         System.out.printf("largest background task: %d ms, %d bytes%n", maxTaskNanos / 1_000_000, maxTaskOutputBytes);
- nanosByName.forEach((name, nanos) -> {
+        nanosByName.forEach((name, nanos) -> {
             nanos.sort(null);
             System.out.printf("%s in microseconds:", name);
             for (double percentile : new double[] {50, 99, 99.99, 100}) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's version at a pin. {@code currentVersion} supplies the rows that are newer than it. */
 final class PinnedHistory implements TableHistory {
+    /** The first scans of a larger table can wait for each other for longer than the usual retention. */
+    private static final long MIN_LARGE_TABLE_ID_COUNT = 1 << 24;
+
     /** Another query may load its rows after this many reads. */
     private static final int MAX_LOCKED_READ_COUNT = 512;
 
@@ -221,6 +224,6 @@ final class PinnedHistory implements TableHistory {
 
     @Override
     public void requestRetention(Object owner, long timestamp) {
-        table.changes().requestRetention(owner, timestamp);
+        table.changes().requestRetention(owner, timestamp, endRowId - getFloorRowId() >= MIN_LARGE_TABLE_ID_COUNT);
     }
 }

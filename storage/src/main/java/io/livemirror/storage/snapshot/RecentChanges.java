@@ -40,8 +40,11 @@ public final class RecentChanges {
         @Nullable
         Long startNanos;
 
-        Request(long timestamp) {
+        final long durationNanos;
+
+        Request(long timestamp, long durationNanos) {
             this.timestamp = timestamp;
+            this.durationNanos = durationNanos;
         }
     }
 
@@ -60,8 +63,11 @@ public final class RecentChanges {
         return rowCopyDemand;
     }
 
-    void requestRetention(Object owner, long timestamp) {
-        requestsByOwner.put(owner, new Request(timestamp));
+    void requestRetention(Object owner, long timestamp, boolean isLargeTable) {
+        long durationNanos = isLargeTable ? COLD_DELETION_RETENTION_NANOS / 2 : RETENTION_NANOS;
+        requestsByOwner.put(
+                owner,
+                new Request(timestamp, rowCopyDemand.hasCopies() ? COLD_DELETION_RETENTION_NANOS : durationNanos));
     }
 
     /** Returns the kept row groups whose range has {@code rowId}, oldest first. */
@@ -99,7 +105,7 @@ public final class RecentChanges {
      */
     public void expireRequests(long nowNanos, long minTimestamp, long minGroupTimestamp) {
         minRetainedTimestamp = minTimestamp;
-        long deletionRetentionNanos = rowCopyDemand.hasCopies() ? COLD_DELETION_RETENTION_NANOS : RETENTION_NANOS;
+
         long groupTimestamp = Long.MAX_VALUE;
         Map<Object, Request> expiredRequests = new HashMap<>();
         for (Map.Entry<Object, Request> entry : requestsByOwner.entrySet()) {
@@ -110,7 +116,7 @@ public final class RecentChanges {
             long ageNanos = nowNanos - request.startNanos;
             if (ageNanos <= RETENTION_NANOS) {
                 groupTimestamp = Math.min(groupTimestamp, request.timestamp);
-            } else if (ageNanos > deletionRetentionNanos) {
+            } else if (ageNanos > request.durationNanos) {
                 expiredRequests.put(entry.getKey(), request);
             }
         }
