@@ -56,6 +56,7 @@ def print_summary(history):
     for name in ["rewrite_count", "file_count", "index_bytes"]:
         print(f"highest {name}={max((event[name] for event in history.events['statistics']), default=0)}")
     print(f"highest memory={max(event['anonymous_bytes'] for event in history.events['memory']) >> 20} MiB")
+    print(f"highest disk use={max((event['byte_count'] for event in history.events['disk']), default=0) >> 20} MiB")
     series = list(zip(["healthy lag", "the generator's part"], measure_healthy_lag(history)))
     series += [("slow disk lag", measure_slow_disk_lag(history, fault)) for fault in history.events["slow_disk"]]
     for name, lags in series:

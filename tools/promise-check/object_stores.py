@@ -58,6 +58,7 @@ class S3Store:
         directory.mkdir(parents=True)
         arguments = "server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -s3 -s3.port.iceberg=0"
         arguments += " -master.volumeSizeLimitMB=128 -volume.max=2000 -volume.minFreeSpace=0"
+        arguments += " -master.maxParallelVacuumPerServer=64"  # It starts this many every 10 s.
         for index, name in enumerate(["s3", "master", "volume", "filer"]):
             arguments += f" -{name}.port={self.port + 2 * index} -{name}.port.grpc={self.port + 2 * index + 1}"
         with open(options.record_directory / "s3.log", "w") as log:
@@ -74,7 +75,7 @@ class S3Store:
         while self.process.poll() is None:
             time.sleep(VACUUM_INTERVAL_SECONDS)
             with suppress(OSError):
-                self.opener.open(f"http://127.0.0.1:{self.port + 2}/vol/vacuum?garbageThreshold=0.5").close()
+                self.opener.open(f"http://127.0.0.1:{self.port + 2}/vol/vacuum?garbageThreshold=0.4").close()
 
     def send_request(self, method, path, data=None):
         url = f"http://127.0.0.1:{self.port + 6}/buckets/mirror/{path}"

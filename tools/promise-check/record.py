@@ -54,6 +54,7 @@ def parse_options():
     parser.add_argument("--recovery-timeout", type=int, default=90, help="seconds in which service must resume")
     parser.add_argument("--statement-timeout", default="30s", help="each session's statement_timeout")
     parser.add_argument("--time-limit", type=int, default=3_000, help="seconds after which no further fault starts")
+    parser.add_argument("--disk-limit-gib", type=int, default=100, help="the record's size that has the same effect")
     parser.add_argument("--healthy-seconds", type=int, default=20, help="the duration of the phase that measures lag")
     names = sorted({*FAULTS, *PROCEDURES, *RESENDING_PROCEDURES} - {"upgrade_cluster"})
     parser.add_argument("--faults", nargs="*", choices=names, metavar="FAULT", help="in order, among: %(choices)s")
@@ -97,7 +98,7 @@ def run_phases(scenario, options, stop_load):
     with scenario.record_phase("healthy"):
         time.sleep(options.healthy_seconds)
     for fault in scenario.random.sample(options.faults, len(options.faults)) if options.shuffle else options.faults:
-        if time.monotonic() > options.deadline:
+        if scenario.record_disk_use() > options.disk_limit_gib << 30 or time.monotonic() > options.deadline:
             scenario.events.append_event("skipped", name=fault)
             continue
         scenario.record_statistics()
@@ -108,6 +109,7 @@ def run_phases(scenario, options, stop_load):
     if options.server:
         observe_external_faults(scenario)
     scenario.record_statistics()
+    scenario.record_disk_use()
     stop_load()
     with scenario.record_phase("final_state"):
         scenario.read_saved_state(

@@ -135,6 +135,13 @@ class Scenario:
             "statistics", rewrite_count=rewrite_count, file_count=file_count, index_bytes=index_bytes
         )
 
+    def record_disk_use(self):
+        """Returns the bytes of the record with its cluster. du skips the files that are deleted while it runs."""
+        result = subprocess.run(["du", "-sB1", self.options.record_directory], capture_output=True)
+        byte_count = int(result.stdout.split()[0])
+        self.events.append_event("disk", byte_count=byte_count)
+        return byte_count
+
     def record_memory(self):
         for node in self.cluster.nodes:
             self.events.append_event("memory", node=node["id"], anonymous_bytes=read_anonymous_bytes(node) or 0)
