@@ -39,10 +39,12 @@ final class SequenceChecker {
         NEEDS_RELOAD_STATEMENT
     }
 
+    private record ShardTable(int shardIndex, String name) {}
+
     private final ChangeSequence sequence;
     private final List<Connection> shards;
     private final Connection mirror;
-    private final Set<String> unloggedNames = new HashSet<>();
+    private final Set<ShardTable> unloggedTables = new HashSet<>();
     /** For each shard, the types by table and column name. */
     private final List<Map<String, Map<String, String>>> shardTables = new ArrayList<>();
 
@@ -112,7 +114,7 @@ final class SequenceChecker {
             for (Map.Entry<String, Map<String, String>> table :
                     shardTables.get(shardIndex).entrySet()) {
                 String name = table.getKey();
-                if (!unloggedNames.contains(name)
+                if (!unloggedTables.contains(new ShardTable(shardIndex, name))
                         && listVersions(tables.keySet(), name.replace("copy", "table"))
                                 .isEmpty()) {
                     // Only the periodic catalog reading finds a new table that has no changes (docs/postgres.md).
@@ -196,7 +198,8 @@ final class SequenceChecker {
                                 .toList());
             }
         }
-        if (unloggedNames.contains(name) || looksNew(shardIndex, "", tables.keySet(), name)) {
+        if (unloggedTables.contains(new ShardTable(shardIndex, name))
+                || looksNew(shardIndex, "", tables.keySet(), name)) {
             candidates.add(List.of());
         }
         return candidates;
@@ -268,7 +271,7 @@ final class SequenceChecker {
             tables.computeIfAbsent(fields[0], _ -> new TreeMap<>()).put(fields[1], fields[2]);
             if (shards.contains(connection)) {
                 if (fields[5].equals("u")) {
-                    unloggedNames.add(fields[0]);
+                    unloggedTables.add(new ShardTable(shards.indexOf(connection), fields[0]));
                 }
                 String tableId = shards.indexOf(connection) + "/" + fields[3];
                 sequence.observeName(tableId, fields[0]);
