@@ -12,6 +12,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.QueryRuntime;
@@ -37,11 +38,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The form in which a fragment is sent: a version byte, then length-prefixed parts. They are a {@link Header} in Smile,
- * the batches of each broadcast, and one batch per runtime filter.
+ * the batches of each broadcast followed by an empty part, one batch per runtime filter, and the stage. The header has nothing
+ * that changes from run to run, so that it can be cached.
  */
 final class FragmentCodec {
     static final String REQUEST_PURPOSE = "sending the broadcast inputs of a join";
@@ -71,21 +74,19 @@ final class FragmentCodec {
     /** A fragment without its rows, and the settings of its query. */
     record Header(
             PlanNode plan,
-            List<BroadcastHeader> broadcasts,
+            List<Integer> broadcastCteIds,
             List<Integer> filterColumns,
             long maxGroupCount,
-            Fragment.@Nullable Stage stage,
+            boolean hasStage,
             String timeZone,
             long memoryLimitBytes,
             boolean isAggregateCacheEnabled,
             boolean isAnalyzed) {}
 
-    record BroadcastHeader(int cteId, int batchCount) {}
-
     private record EncodedHeader(Header header, byte[] content, UUID digest, Set<Integer> cachingNodeIds) {}
 
     FragmentRequest encodeRequest(Gather gather, Fragment fragment, QueryRuntime runtime, MemoryReservation memory) {
-        List<BroadcastHeader> broadcasts = new ArrayList<>();
+        List<Integer> broadcasts = new ArrayList<>();
         List<byte[]> parts = new ArrayList<>();
         long broadcastBytes = fragment.broadcasts().values().stream()
                 .mapToLong(RowBuffer::getByteCount)
@@ -98,13 +99,22 @@ final class FragmentCodec {
         }
         memory.resize(Math.max(0, 2 * broadcastBytes - RowBuffer.UNRESERVED_BYTES), REQUEST_PURPOSE);
         fragment.broadcasts().forEach((cteId, rows) -> {
-            broadcasts.add(new BroadcastHeader(cteId, rows.getBatchCount()));
+            broadcasts.add(cteId);
             for (int batchIndex = 0; batchIndex < rows.getBatchCount(); batchIndex++) {
-                parts.add(BatchCodec.encodeBatch(rows.readBatch(batchIndex), 0));
+                parts.add(BatchCodec.compressBatch(rows.readBatch(batchIndex)));
             }
+            parts.add(new byte[0]);
         });
         fragment.filters()
                 .forEach(filter -> parts.add(BatchCodec.encodeBatch(((KeySet) filter.values()).toBatch(), 0)));
+        Fragment.Stage stage = fragment.stage();
+        if (stage != null) {
+            ByteBuffer part = ByteBuffer.allocate(
+                    Long.BYTES + Integer.BYTES * stage.nodeIds().size());
+            part.putLong(stage.id());
+            stage.nodeIds().forEach(part::putInt);
+            parts.add(part.array());
+        }
         EncodedHeader header = encodeHeader(
                 gather,
                 new Header(
@@ -112,7 +122,7 @@ final class FragmentCodec {
                         broadcasts,
                         fragment.filters().stream().map(ColumnFilter::column).toList(),
                         fragment.maxGroupCount(),
-                        fragment.stage(),
+                        stage != null,
                         runtime.evaluationContext().getTimeZone().getId(),
                         runtime.memory().getLimitBytes(),
                         runtime.isAggregateCacheEnabled(),
@@ -190,19 +200,33 @@ final class FragmentCodec {
             }
         });
         Map<Integer, RowBuffer> broadcasts = new HashMap<>();
-        for (BroadcastHeader broadcast : header.broadcasts()) {
-            RowBuffer rows = new RowBuffer(Objects.requireNonNull(cteTypes.get(broadcast.cteId())), context);
-            for (int batchIndex = 0; batchIndex < broadcast.batchCount(); batchIndex++) {
-                ByteBuffer part = readPart(request);
-                rows.addBatch(BatchCodec.decodeBatch(part), part.remaining());
+        for (int cteId : header.broadcastCteIds()) {
+            RowBuffer rows = new RowBuffer(Objects.requireNonNull(cteTypes.get(cteId)), context);
+            for (ByteBuffer part = readPart(request); part.hasRemaining(); part = readPart(request)) {
+                Batch batch = BatchCodec.decodeBatch(part);
+                rows.addBatch(batch, BatchCodec.measureBatch(batch));
             }
-            broadcasts.put(broadcast.cteId(), rows);
+            broadcasts.put(cteId, rows);
         }
         List<ColumnFilter> filters = new ArrayList<>();
         for (int column : header.filterColumns()) {
             filters.add(new ColumnFilter(column, KeySet.fromBatch(BatchCodec.decodeBatch(readPart(request)))));
         }
-        return new Fragment(header.plan(), broadcasts, filters, header.maxGroupCount(), header.stage());
+        return new Fragment(
+                header.plan(),
+                broadcasts,
+                filters,
+                header.maxGroupCount(),
+                header.hasStage() ? readStage(readPart(request)) : null);
+    }
+
+    private static Fragment.Stage readStage(ByteBuffer part) {
+        long stageId = part.getLong();
+        return new Fragment.Stage(
+                stageId,
+                Stream.generate(part::getInt)
+                        .limit(part.remaining() / Integer.BYTES)
+                        .toList());
     }
 
     /** Returns the length-prefixed part at the position of {@code buffer}, and moves past it. */

@@ -42,10 +42,7 @@ public final class TransferBuffer {
     public long appendAll(Batch batch) {
         long byteCount = 0;
         for (int index = 0; index < columns.length; index++) {
-            columns[index].appendAll(batch.columns()[index], batch.rowCount());
-            byteCount += columns[index].codeCount > 0
-                    ? (long) Long.BYTES * batch.rowCount()
-                    : Vectors.measureVector(batch.columns()[index], batch.rowCount());
+            byteCount += columns[index].appendAll(batch.columns()[index], batch.rowCount());
         }
         rowCount += batch.rowCount();
         return byteCount;
@@ -60,18 +57,21 @@ public final class TransferBuffer {
         }
     }
 
-    /** Appends the rows of {@code batch} at {@code count} of {@code rowIndexes}, starting at {@code offset}. */
-    public void appendSelected(Batch batch, int[] rowIndexes, int offset, int count) {
+    /** Appends the rows of {@code batch} at {@code count} of {@code rowIndexes}, starting at {@code offset}, and returns their bytes. */
+    public long appendSelected(Batch batch, int[] rowIndexes, int offset, int count) {
+        long byteCount = 0;
         for (int index = 0; index < columns.length; index++) {
             ColumnVector vector = batch.columns()[index];
             if (vector instanceof LongVector) {
                 columns[index].values.appendSelected(vector, rowIndexes, offset, count);
+                byteCount += (long) Long.BYTES * count;
             } else {
-                columns[index].appendAll(
+                byteCount += columns[index].appendAll(
                         vector.select(Arrays.copyOfRange(rowIndexes, offset, offset + count), count), count);
             }
         }
         rowCount += count;
+        return byteCount;
     }
 
     /** Returns the rows appended so far, which stay valid until {@link #clear}. */
@@ -102,9 +102,9 @@ public final class TransferBuffer {
             values = new VectorBuilder(type);
         }
 
-        void appendAll(ColumnVector vector, int count) {
+        long appendAll(ColumnVector vector, int count) {
             if (count == 0) {
-                return;
+                return 0;
             }
             if (vector instanceof DictionaryVector coded
                     && !isNumeric
@@ -112,13 +112,14 @@ public final class TransferBuffer {
                     && coded.hasSmallDictionary()
                     && (interner == null || interner.getSize() <= DictionaryVector.MAX_SMALL_SIZE)
                     && tryAppendCodes(coded, count)) {
-                return;
+                return (long) Long.BYTES * count;
             }
             if (codeCount > 0) {
                 values.appendAll(build(), codeCount);
                 codeCount = 0;
             }
             values.appendAll(vector, count);
+            return Vectors.measureVector(vector, count);
         }
 
         private boolean tryAppendCodes(DictionaryVector vector, int count) {

@@ -1,25 +1,41 @@
 package io.livemirror.core.vector;
 
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
-/** The compiler vectorizes a loop for the minimum and the maximum only in some callers, and the scalar one is 25 times slower. */
+/**
+ * Loops for the range of longs, which are not inlined, so that the compiler's view of one caller cannot spoil them. A Vector API
+ * loop was compiled to code that allocates every vector; see journal/large-groupings.md.
+ */
 final class RangeKernels {
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-    static final boolean IS_SUPPORTED = LONGS.length() >= 4;
+    /** Before AVX-512, x86 has no instruction for the minimum of longs. */
+    static final boolean HAS_VECTOR_MINIMUM = LongVector.SPECIES_PREFERRED.length() >= 8;
 
     private RangeKernels() {}
 
-    /** {@code count} must fill at least one vector. */
-    static LongRange findRange(long[] values, int count) {
-        LongVector minimums = LongVector.fromArray(LONGS, values, count - LONGS.length());
-        LongVector maximums = minimums;
-        for (int index = 0; index < LONGS.loopBound(count); index += LONGS.length()) {
-            LongVector vector = LongVector.fromArray(LONGS, values, index);
-            minimums = minimums.min(vector);
-            maximums = maximums.max(vector);
+    /** The compiler vectorizes this loop. */
+    static LongRange findRangeByReduction(long[] values, int count) {
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        for (int index = 0; index < count; index++) {
+            minimum = Math.min(minimum, values[index]);
+            maximum = Math.max(maximum, values[index]);
         }
-        return new LongRange(minimums.reduceLanes(VectorOperators.MIN), maximums.reduceLanes(VectorOperators.MAX));
+        return new LongRange(minimum, maximum);
+    }
+
+    /** A new extremum is rare, so the branches are predicted. */
+    static LongRange findRangeByBranches(long[] values, int count) {
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        for (int index = 0; index < count; index++) {
+            long value = values[index];
+            if (value < minimum) {
+                minimum = value;
+            }
+            if (value > maximum) {
+                maximum = value;
+            }
+        }
+        return new LongRange(minimum, maximum);
     }
 }

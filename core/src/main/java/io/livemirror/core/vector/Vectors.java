@@ -5,11 +5,27 @@ import java.util.Arrays;
 
 /** Conversions between vector representations, and constant vectors. */
 public final class Vectors {
+    private static final boolean[] NO_NULLS = new boolean[Batch.TARGET_ROW_COUNT];
+
     private Vectors() {}
 
     /** Returns the byte strings of a {@link BytesVector} or a {@link DictionaryVector}. The bytes are shared. */
     public static BytesVector toBytes(ColumnVector vector, int rowCount) {
         return vector instanceof DictionaryVector codes ? codes.flatten(rowCount) : (BytesVector) vector;
+    }
+
+    /** Returns {@code vector} without its null flags if none of its first {@code rowCount} rows is null, for the faster loops of its consumers. */
+    public static ColumnVector dropUnusedNulls(ColumnVector vector, int rowCount) {
+        boolean[] nulls = vector.nulls();
+        if (nulls == null || rowCount > NO_NULLS.length || !Arrays.equals(nulls, 0, rowCount, NO_NULLS, 0, rowCount)) {
+            return vector;
+        }
+        return switch (vector) {
+            case LongVector longs -> new LongVector(longs.values(), null, longs.scale());
+            case BytesVector bytes -> new BytesVector(bytes.data(), bytes.starts(), bytes.lengths(), null);
+            case DictionaryVector coded ->
+                new DictionaryVector(coded.codes(), null, coded.dictionary(), coded.dictionarySize());
+        };
     }
 
     public static LongVector repeatLong(long value, int count) {

@@ -173,6 +173,7 @@ public record ExchangeOperator(
         private final int localIndex = peers.getLocalIndex();
 
         private final TransferBuffer[] buffers = new TransferBuffer[nodeCount];
+        private final long[] bufferedBytes = new long[nodeCount];
         private final int[] offsets = new int[nodeCount + 1];
         private long[] hashes = {};
         private int[] nodeIndexes = new int[0];
@@ -221,12 +222,16 @@ public record ExchangeOperator(
                     continue;
                 }
                 TransferBuffer buffer = buffers[node];
-                buffer.appendSelected(batch, rows, start, offsets[node] - start);
-                if (buffer.getRetainedBytes() >= 2 * SplittingSink.TARGET_BATCH_BYTES / nodeCount) {
+                bufferedBytes[node] += buffer.appendSelected(batch, rows, start, offsets[node] - start);
+                long maxBytes = 2L * SplittingSink.TARGET_BATCH_BYTES / nodeCount;
+                if (bufferedBytes[node] >= maxBytes
+                        || buffer.getRowCount() >= (node == localIndex ? Batch.TARGET_ROW_COUNT / 2 : SENT_ROW_COUNT)) {
                     flushBuffer(node);
-                    buffers[node] = new TransferBuffer(types);
-                } else if (buffer.getRowCount() >= (node == localIndex ? Batch.TARGET_ROW_COUNT / 2 : SENT_ROW_COUNT)) {
-                    flushBuffer(node);
+                    bufferedBytes[node] = 0;
+                    // Arrays double as they grow, so a full buffer can retain twice its bytes.
+                    if (buffer.getRetainedBytes() > 2 * maxBytes) {
+                        buffers[node] = new TransferBuffer(types);
+                    }
                 }
             }
         }

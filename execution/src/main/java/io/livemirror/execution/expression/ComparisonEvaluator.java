@@ -13,6 +13,7 @@ import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.function.LongArithmetic;
+import io.livemirror.execution.function.ResultArrays;
 import io.livemirror.execution.function.RowKernels;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -114,7 +115,7 @@ final class ComparisonEvaluator implements Evaluator {
     }
 
     private static long[] testDifferent(long[] first, long[] second, long negation, int rowCount) {
-        long[] results = new long[rowCount];
+        long[] results = ResultArrays.allocateLongs(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long difference = first[rowIndex] ^ second[rowIndex];
             results[rowIndex] = ((difference | -difference) >>> 63) ^ negation;
@@ -124,7 +125,7 @@ final class ComparisonEvaluator implements Evaluator {
 
     /** Takes the sign of the difference, corrected for overflow (Hacker's Delight, section 2-12). */
     private static long[] testLess(long[] first, long[] second, long negation, int rowCount) {
-        long[] results = new long[rowCount];
+        long[] results = ResultArrays.allocateLongs(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long minuend = first[rowIndex];
             long difference = minuend - second[rowIndex];

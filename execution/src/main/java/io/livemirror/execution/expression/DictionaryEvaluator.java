@@ -15,6 +15,7 @@ import io.livemirror.execution.expression.Expression.IsNull;
 import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expression.Parameter;
 import io.livemirror.execution.function.Casts;
+import io.livemirror.execution.function.ResultArrays;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -94,7 +95,7 @@ final class DictionaryEvaluator implements Evaluator {
         rowsUntilCached -= rowCount;
         if (entryResults == null && rowsUntilCached < 0) {
             try {
-                entryResults = evaluateEntries(input.dictionary());
+                entryResults = ResultArrays.evaluateRetained(() -> evaluateEntries(input.dictionary()));
             } catch (LivemirrorException failure) {
                 // The entry that failed may belong to no row of the query.
                 rowsUntilCached = Long.MAX_VALUE;

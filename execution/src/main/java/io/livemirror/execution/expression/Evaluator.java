@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
@@ -20,7 +21,7 @@ public interface Evaluator {
         int count = 0;
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
             selection[count] = rowIndex;
-            count += nulls != null && nulls[rowIndex] ? 0 : (int) values[rowIndex];
+            count += (int) values[rowIndex] & (nulls == null ? 1 : NullFlags.countPresent(nulls, rowIndex));
         }
         return count;
     }

@@ -289,7 +289,7 @@ final class ArithmeticOperators {
             long[] leftBits = ((LongVector) arguments[0]).values();
             long[] rightBits = ((LongVector) arguments[1]).values();
             boolean[] nulls = RowKernels.mergeNulls(arguments[0], arguments[1], rowCount);
-            long[] results = new long[rowCount];
+            long[] results = ResultArrays.allocateLongs(rowCount);
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 double left = Double.longBitsToDouble(leftBits[rowIndex]);
                 double right = Double.longBitsToDouble(rightBits[rowIndex]);

@@ -31,7 +31,7 @@ public final class LongArithmetic {
     /** Returns {@code left * leftFactor + right * rightFactor}, or null if a term may need more than {@code maxBits}. */
     static long @Nullable [] addScaled(
             long[] left, long leftFactor, long[] right, long rightFactor, int count, int maxBits) {
-        long[] results = new long[count];
+        long[] results = ResultArrays.allocateLongs(count);
         long leftMagnitudes = 0;
         long rightMagnitudes = 0;
         for (int index = 0; index < count; index++) {
@@ -48,7 +48,7 @@ public final class LongArithmetic {
 
     /** Returns {@code values * factor + offset}, or null if a term may need more than {@code maxBits}. */
     static long @Nullable [] applyAffine(long[] values, long factor, long offset, int count, int maxBits) {
-        long[] results = new long[count];
+        long[] results = ResultArrays.allocateLongs(count);
         long magnitudes = 0;
         for (int index = 0; index < count; index++) {
             long value = values[index];
@@ -62,7 +62,7 @@ public final class LongArithmetic {
 
     /** Returns the products, or null if one may need more than {@code maxBits}. */
     static long @Nullable [] multiply(long[] left, long[] right, int count, int maxBits) {
-        long[] results = new long[count];
+        long[] results = ResultArrays.allocateLongs(count);
         long leftMagnitudes = 0;
         long rightMagnitudes = 0;
         for (int index = 0; index < count; index++) {
@@ -85,7 +85,7 @@ public final class LongArithmetic {
         if (measureBits(values, count) + countBits(factor) > SAFE_BITS + 1) {
             return null;
         }
-        long[] results = new long[count];
+        long[] results = ResultArrays.allocateLongs(count);
         for (int index = 0; index < count; index++) {
             results[index] = values[index] * factor;
         }

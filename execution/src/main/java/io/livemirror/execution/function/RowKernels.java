@@ -68,7 +68,7 @@ public final class RowKernels {
                     // No initial entry is an argument that maps to its slot.
                     entries[0] = 1;
                 }
-                long[] results = new long[rowCount];
+                long[] results = ResultArrays.repeatLong(0, rowCount);
                 for (int row = 0; row < rowCount; row++) {
                     long value = input.values()[row];
                     int offset = 2 * ((int) value & (CACHE_SLOT_COUNT - 1));
@@ -86,7 +86,7 @@ public final class RowKernels {
     static LongVector mapLongs(LongVector input, int rowCount, LongUnaryOperator function, int resultScale) {
         long[] values = input.values();
         boolean[] nulls = input.nulls();
-        long[] results = new long[rowCount];
+        long[] results = ResultArrays.repeatLong(0, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls == null || !nulls[rowIndex]) {
                 results[rowIndex] = function.applyAsLong(values[rowIndex]);
@@ -105,7 +105,7 @@ public final class RowKernels {
         long[] leftValues = left.values();
         long[] rightValues = right.values();
         boolean[] nulls = mergeNulls(left, right, rowCount);
-        long[] results = new long[rowCount];
+        long[] results = ResultArrays.repeatLong(0, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls == null || !nulls[rowIndex]) {
                 results[rowIndex] = function.applyAsLong(leftValues[rowIndex], rightValues[rowIndex]);
@@ -135,7 +135,7 @@ public final class RowKernels {
             int[] starts = input.starts();
             int[] lengths = input.lengths();
             boolean[] nulls = input.nulls();
-            long[] results = new long[rowCount];
+            long[] results = ResultArrays.repeatLong(0, rowCount);
             int spanEnd = requiredText.getLength() == 0 ? 0 : findDenseSpanEnd(starts, lengths, rowCount);
             int occurrence = -1;
             int searchCount = 0;

@@ -5,7 +5,6 @@ import io.livemirror.core.type.TimeZones;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.LongRange;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.Vectors;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -36,12 +35,12 @@ final class TimeBuckets {
             bucketResults[bucket] = function.applyAsLong(Math.max(minimum, origin + bucket * unitMicros));
         }
         if (bucketResults.length == 1) {
-            return new LongVector(Vectors.repeatLong(bucketResults[0], rowCount).values(), input.nulls());
+            return new LongVector(ResultArrays.repeatLong(bucketResults[0], rowCount), input.nulls());
         }
 
         int shift = Long.numberOfTrailingZeros(unitMicros);
         long reciprocal = computeReciprocal(unitMicros >> shift);
-        long[] results = new long[rowCount];
+        long[] results = ResultArrays.allocateLongs(rowCount);
         for (int row = 0; row < rowCount; row++) {
             results[row] = bucketResults[(int) Math.multiplyHigh((values[row] - origin) >> shift, reciprocal)];
         }
@@ -61,9 +60,9 @@ final class TimeBuckets {
         long origin = function.applyAsLong(range.minimum());
         long reciprocal = computeReciprocal(unitMicros >> shift);
         if (range.maximum() - origin < unitMicros) {
-            return new LongVector(Vectors.repeatLong(origin, rowCount).values(), input.nulls());
+            return new LongVector(ResultArrays.repeatLong(origin, rowCount), input.nulls());
         }
-        long[] results = new long[rowCount];
+        long[] results = ResultArrays.allocateLongs(rowCount);
         for (int row = 0; row < rowCount; row++) {
             results[row] = origin + unitMicros * Math.multiplyHigh((values[row] - origin) >> shift, reciprocal);
         }

@@ -23,7 +23,7 @@ final class UuidHalves {
 
     private static LongVector readHalves(ColumnVector vector, int rowCount, int offset) {
         BytesVector uuids = Vectors.toBytes(vector, rowCount);
-        long[] halves = new long[rowCount];
+        long[] halves = ResultArrays.allocateLongs(rowCount);
         for (int row = 0; row < rowCount; row++) {
             halves[row] = uuids.isNull(row) ? 0 : ByteArrays.getLong(uuids.data(), uuids.starts()[row] + offset);
         }

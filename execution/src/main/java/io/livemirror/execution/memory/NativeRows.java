@@ -298,7 +298,11 @@ public final class NativeRows {
         }
 
         private static int computeLength(int currentLength, int requiredLength) {
-            return Math.max(requiredLength, currentLength + currentLength / 4);
+            return Math.max(
+                    requiredLength,
+                    currentLength == 0
+                            ? Math.min(2 * requiredLength, Batch.TARGET_ROW_COUNT)
+                            : currentLength + currentLength / 4);
         }
     }
 }

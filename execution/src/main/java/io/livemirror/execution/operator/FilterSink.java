@@ -2,10 +2,12 @@ package io.livemirror.execution.operator;
 
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.expression.Evaluator;
+import io.livemirror.execution.function.ResultArrays;
 
 /** Outputs the rows for which a predicate is true. */
 public final class FilterSink extends StreamingSink {
     private final Evaluator predicate;
+    private final ResultArrays resultArrays = new ResultArrays();
     private int[] selection = new int[0];
 
     public FilterSink(Evaluator predicate, BatchSink output) {
@@ -18,6 +20,6 @@ public final class FilterSink extends StreamingSink {
         if (selection.length < batch.rowCount()) {
             selection = new int[batch.rowCount()];
         }
-        outputSelected(batch, selection, predicate.filter(batch, selection));
+        outputSelected(batch, selection, resultArrays.evaluateBatch(() -> predicate.filter(batch, selection)));
     }
 }

@@ -3,12 +3,14 @@ package io.livemirror.execution.operator;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.function.ResultArrays;
 import java.util.List;
 
 /** Outputs one column per expression. */
 public final class ProjectSink extends StreamingSink {
     private final Projection projection;
     private final int maxRowCount;
+    private final ResultArrays resultArrays = new ResultArrays();
 
     public ProjectSink(List<Expression> expressions, EvaluationContext context, BatchSink output) {
         super(output);
@@ -23,7 +25,7 @@ public final class ProjectSink extends StreamingSink {
         if (batch.rowCount() > maxRowCount) {
             batch.splitByRowCount(maxRowCount, this::accept);
         } else {
-            output.accept(projection.projectRows(batch));
+            output.accept(resultArrays.evaluateBatch(() -> projection.projectRows(batch)));
         }
     }
 }

@@ -50,6 +50,7 @@ public final class RowBuffer implements AutoCloseable {
     public BatchSink createSink() {
         return new BatchSink() {
             private @Nullable BatchBuilder builder;
+            private boolean hasOutput;
 
             @Override
             public void accept(Batch batch) {
@@ -63,7 +64,13 @@ public final class RowBuffer implements AutoCloseable {
                     return;
                 }
                 if (builder == null) {
-                    builder = new BatchBuilder(types, batch.rowCount());
+                    // After the first, a builder has room for as many such batches as fill it.
+                    builder = new BatchBuilder(
+                            types,
+                            batch.rowCount()
+                                    + (hasOutput && batch.rowCount() < Batch.TARGET_ROW_COUNT / 2
+                                            ? Batch.TARGET_ROW_COUNT / 2 + batch.rowCount() / 4
+                                            : 0));
                 }
                 builder.appendAll(batch);
                 if (builder.getRowCount() >= Batch.TARGET_ROW_COUNT / 2
@@ -77,6 +84,7 @@ public final class RowBuffer implements AutoCloseable {
                 if (builder != null) {
                     addBatch(builder.build(), builder.getRetainedBytes());
                     builder = null;
+                    hasOutput = true;
                 }
             }
         };

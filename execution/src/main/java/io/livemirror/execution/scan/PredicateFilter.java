@@ -21,6 +21,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.function.ResultArrays;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class PredicateFilter {
     private final byte @Nullable [] equalBytes;
     private final VectorBuffer[] buffers;
 
+    private final ResultArrays resultArrays = new ResultArrays();
     private int[] positions = {};
     private boolean usesTables;
     private @Nullable MatchTable table;
@@ -127,7 +129,7 @@ final class PredicateFilter {
         if (positions.length < rowCount) {
             positions = new int[Math.max(rowCount, Math.min(2 * rowCount, EncodedColumn.BLOCK_ROW_COUNT))];
         }
-        return evaluator.filter(new Batch(vectors, rowCount), positions);
+        return resultArrays.evaluateBatch(() -> evaluator.filter(new Batch(vectors, rowCount), positions));
     }
 
     private boolean applyTable(@Nullable MatchTable matchTable, PackedBlock block, BlockSelection selection) {

@@ -16,6 +16,7 @@ import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.KeySet;
@@ -403,7 +404,7 @@ public final class RowGroupScanner {
 
     /** Returns the decoded rows. A wide numeric column seldom uses its width, and operators are far faster on longs. */
     static ColumnVector readVector(VectorBuffer buffer, DataType type) {
-        ColumnVector vector = buffer.toNarrowVector();
+        ColumnVector vector = Vectors.dropUnusedNulls(buffer.toNarrowVector(), buffer.getRowCount());
         return type.kind() == TypeKind.NUMERIC ? NumericVectors.narrowVector(vector, buffer.getRowCount()) : vector;
     }
 

@@ -25,6 +25,9 @@ final class JoinIndex {
     private final long[] codes;
     private final KeySet keySet;
     private final KeySet probedSet;
+    /** Whether the codes are so dense that the slot of one is its offset in the bitmap. */
+    private final boolean isDirect;
+
     private final int[] wordRanks;
     // Both hold a row index plus 1, so that a new array is empty.
     private final int[] slots;
@@ -35,13 +38,18 @@ final class JoinIndex {
         this.codes = codes;
         keySet = KeySet.build(codes, excluded, rowCount, context);
         probedSet = keySet.withNewSample();
-        wordRanks = new int[keySet.isExact() ? keySet.getWords().length : 0];
+        long[] words = keySet.getWords();
+        isDirect = keySet.isExact() && (long) Long.SIZE * words.length <= (long) SLOTS_PER_ROW * rowCount + Long.SIZE;
+        wordRanks = new int[keySet.isExact() && !isDirect ? words.length : 0];
         int distinctCount = 0;
-        for (int wordIndex = 0; wordIndex < wordRanks.length; wordIndex++) {
-            wordRanks[wordIndex] = distinctCount;
-            distinctCount += Long.bitCount(keySet.getWords()[wordIndex]);
+        for (int wordIndex = 0; keySet.isExact() && wordIndex < words.length; wordIndex++) {
+            if (!isDirect) {
+                wordRanks[wordIndex] = distinctCount;
+            }
+            distinctCount += Long.bitCount(words[wordIndex]);
         }
-        slots = new int[keySet.isExact() ? distinctCount : SLOTS_PER_ROW * rowCount + 1];
+        slots = new int
+                [isDirect ? Long.SIZE * words.length : keySet.isExact() ? distinctCount : SLOTS_PER_ROW * rowCount + 1];
         boolean isKnownUnique = distinctCount == rowCount;
         nextRows = new int[isKnownUnique ? 0 : rowCount];
         boolean isShared = RowRanges.isSplit(rowCount) && !isKnownUnique;
@@ -129,6 +137,9 @@ final class JoinIndex {
 
     private int findRank(long code) {
         long offset = code - keySet.getMinimum();
+        if (isDirect) {
+            return (int) offset;
+        }
         int wordIndex = (int) (offset >>> 6);
         return wordRanks[wordIndex] + Long.bitCount(keySet.getWords()[wordIndex] & ((1L << offset) - 1));
     }
