@@ -77,6 +77,7 @@ final class FragmentCodec {
             List<Integer> broadcastCteIds,
             List<Integer> filterColumns,
             long maxGroupCount,
+            boolean isCollected,
             boolean hasStage,
             String timeZone,
             long memoryLimitBytes,
@@ -122,6 +123,7 @@ final class FragmentCodec {
                         broadcasts,
                         fragment.filters().stream().map(ColumnFilter::column).toList(),
                         fragment.maxGroupCount(),
+                        fragment.isCollected(),
                         stage != null,
                         runtime.evaluationContext().getTimeZone().getId(),
                         runtime.memory().getLimitBytes(),
@@ -217,6 +219,7 @@ final class FragmentCodec {
                 broadcasts,
                 filters,
                 header.maxGroupCount(),
+                header.isCollected(),
                 header.hasStage() ? readStage(readPart(request)) : null);
     }
 

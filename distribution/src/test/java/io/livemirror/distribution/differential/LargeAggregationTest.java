@@ -51,6 +51,8 @@ class LargeAggregationTest {
             SELECT extract(doy FROM visited_at::date + customer_id), floor(amount / 0.7), ceil(amount / 3), trunc(amount / 8) FROM visit WHERE id % 4 = 0
             SELECT id, row_number() OVER (PARTITION BY session_id, kind ORDER BY id) FROM visit
             SELECT kind, count(DISTINCT session_id) FROM visit GROUP BY 1
+            SELECT id FROM visit JOIN (SELECT kind, avg(customer_id) AS average FROM visit GROUP BY 1) k USING (kind) WHERE customer_id > 2 * average
+            SELECT id FROM visit a WHERE NOT EXISTS (SELECT FROM visit b WHERE b.customer_id = a.id)
             SELECT left(split_part(b.page, '/', 3), 2), count(*), sum(a.id * 2 - b.id * length(a.kind)) FROM visit a JOIN visit b ON a.id % 5000 = b.order_id WHERE b.id < 20000 GROUP BY 1
             SELECT extract(epoch FROM date_trunc('minute', visited_at)), count(*) FROM visit GROUP BY 1
             SELECT kind, count(DISTINCT customer_id), count(DISTINCT order_id) FROM visit GROUP BY 1

@@ -39,6 +39,7 @@ public final class SharedKeys {
     private static final int MIN_EXACT_BITS_PER_KEY = 16;
 
     private static final int RECENT_KEY_COUNT = 4096;
+    private static final int MAX_THREAD_WORDS_PER_KEY = 4;
 
     private final ExchangePeers peers;
     private final KeySet.Layout layout;
@@ -108,17 +109,41 @@ public final class SharedKeys {
         }
         SharedKeys shared = new SharedKeys(layout, hasNulls.get(), findsUniqueKeys, peers);
 
-        context.runPipeline(rows.getMorsels(), () -> batch -> {
-            LongVector codes = computeCodes(keys, batch);
-            shared.localKeys.addKeys(
-                    codes.values(), codes.nulls(), 0, batch.rowCount(), true, shared.locallyRepeatedKeys);
-        });
+        context.runPipeline(
+                rows.getMorsels(), () -> shared.createKeySink(keys, rows.getRowCount() / context.getParallelism()));
         if (!shared.tryExchangeSets(context)) {
             reservation.close();
             return null;
         }
 
         return shared;
+    }
+
+    /** Returns a sink that adds about {@code rowCount} rows to this node's keys. */
+    private BatchSink createKeySink(KeyColumns keys, long rowCount) {
+        KeySet threadKeys =
+                localKeys.isContended(rowCount * MAX_THREAD_WORDS_PER_KEY) ? localKeys.createEmptyCopy() : null;
+        return new BatchSink() {
+            @Override
+            public void accept(Batch batch) {
+                LongVector codes = computeCodes(keys, batch);
+                (threadKeys == null ? localKeys : threadKeys)
+                        .addKeys(
+                                codes.values(),
+                                codes.nulls(),
+                                0,
+                                batch.rowCount(),
+                                threadKeys == null,
+                                locallyRepeatedKeys);
+            }
+
+            @Override
+            public void finish() {
+                if (threadKeys != null) {
+                    localKeys.addSet(threadKeys, locallyRepeatedKeys);
+                }
+            }
+        };
     }
 
     /** Returns the keys of all nodes. They are the values themselves if the key is one LONG column. */

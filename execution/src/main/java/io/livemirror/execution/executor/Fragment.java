@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param broadcasts the rows by their CTE ids, which are negative
  * @param filters runtime filters on the output
  * @param maxGroupCount if positive, the plan is an aggregate, which fails as {@link GroupLimit} describes beyond this many groups
+ * @param isCollected whether the gateway needs all rows before it uses one, so that they need not be streamed
  * @param stage the nodes that run the plan's exchanges, or null if it has none or runs on one node
  */
 public record Fragment(
@@ -28,6 +29,7 @@ public record Fragment(
         Map<Integer, RowBuffer> broadcasts,
         List<ColumnFilter> filters,
         long maxGroupCount,
+        boolean isCollected,
         @Nullable Stage stage) {
     /** The {@code maxGroupCount} of a fragment that runs because an attempt with a limit has failed. */
     public static final long GROUP_LIMIT_EXCEEDED = -1;
@@ -36,7 +38,7 @@ public record Fragment(
     public record Stage(long id, List<Integer> nodeIds) {}
 
     public Fragment withStage(@Nullable Stage newStage) {
-        return new Fragment(plan, broadcasts, filters, maxGroupCount, newStage);
+        return new Fragment(plan, broadcasts, filters, maxGroupCount, isCollected, newStage);
     }
 
     /** Returns the row count at which the plan ends early, because its consumer needs no more. */
@@ -57,6 +59,7 @@ public record Fragment(
             node = PlanNodes.getInputs(node).getFirst();
         }
         return node instanceof TableScan
+                && !isCollected
                 && filters.isEmpty()
                 && !PlanRewriter.containsExpression(plan, ExpressionProperties::isVolatile);
     }

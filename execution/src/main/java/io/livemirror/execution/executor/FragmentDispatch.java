@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * first run just the partial aggregate and the gateway runs the rest. The whole fragment runs if that exceeds its {@link
  * GroupLimit}.
  */
-record FragmentDispatch(Gather gather, GatewayServices gateway) {
+record FragmentDispatch(Gather gather, boolean isCollected, GatewayServices gateway) {
     private static final int SLOT_COUNT = 4096;
 
     /** The identity hashes of cached plans' gathers that exceeded their limit. A collision only costs time. */
@@ -62,14 +62,23 @@ record FragmentDispatch(Gather gather, GatewayServices gateway) {
         run.context()
                 .runInParallel(
                         broadcastInputs.size(),
-                        index -> broadcasts.put(-1 - index, run.collectRows(broadcastInputs.get(index), run.scope())));
+                        index -> broadcasts.put(-1 - index, collectBroadcast(broadcastInputs.get(index), run)));
 
         // A top-N threshold changes while its input runs, so only the key sets of joins can be sent.
         List<ColumnFilter> filters = run.filters().stream()
                 .filter(filter -> filter.values() instanceof KeySet keys && keys.isWorthSending())
                 .toList();
         gateway.runFragment(
-                gather, new Fragment(plan, broadcasts, filters, maxGroupCount, null), run.context(), run.sinks());
+                gather,
+                new Fragment(plan, broadcasts, filters, maxGroupCount, isCollected, null),
+                run.context(),
+                run.sinks());
+    }
+
+    private static RowBuffer collectBroadcast(PlanNode input, NodeRun run) {
+        PlanExecutor executor = input instanceof Gather ? run.executor().forCollectedGather() : run.executor();
+        return RowBuffer.collectRows(
+                executor.createProducer(input, run.scope()), List.of(), PlanNodes.getOutputTypes(input), run.context());
     }
 
     /** Returns the exchange whose input the gateway may gather instead, or null. */

@@ -79,6 +79,7 @@ public final class PlanExecutor {
     /** Set while the gateway runs the upper part of a fragment itself. */
     private @Nullable FragmentDispatch dispatch;
 
+    private boolean collectsGather;
     private @Nullable ExchangePeers peers;
     private @Nullable Fragment fragment;
     /** Sinks that {@link TopGroups} puts before an aggregate, by its identity. */
@@ -114,6 +115,13 @@ public final class PlanExecutor {
     PlanExecutor withDispatch(FragmentDispatch newDispatch) {
         PlanExecutor executor = new PlanExecutor(runtime, gateway);
         executor.dispatch = newDispatch;
+        return executor;
+    }
+
+    /** Returns an executor of a {@link Gather} whose consumer keeps all its rows. */
+    PlanExecutor forCollectedGather() {
+        PlanExecutor executor = new PlanExecutor(runtime, gateway);
+        executor.collectsGather = true;
         return executor;
     }
 
@@ -214,7 +222,7 @@ public final class PlanExecutor {
                         .produceRows(run.getInput(operation.left()), run.getInput(operation.right()), run.sinks());
             case With with -> CteExecution.executeWith(with, run);
             case RecursiveUnion union -> CteExecution.executeRecursiveUnion(union, run);
-            case Gather gather -> new FragmentDispatch(gather, getGateway()).executeGather(run);
+            case Gather gather -> new FragmentDispatch(gather, collectsGather, getGateway()).executeGather(run);
             case Exchange exchange -> executeExchange(exchange, run);
             case Broadcast broadcast -> run.streamInput(broadcast.input(), run.filters(), output -> output);
         }

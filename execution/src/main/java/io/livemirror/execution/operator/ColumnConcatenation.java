@@ -12,19 +12,21 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
-import java.util.IdentityHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Joins one column of many batches into one vector, on several threads if it is long. */
+/** Joins one column of many batches into one vector, on several threads if it is long. Strings with few distinct values
+ * become dictionary codes, so that consumers work once per value, as they do above a scan.
+ */
 final class ColumnConcatenation {
     private static final int BATCHES_PER_MORSEL = 16;
-    /** A column stays dictionary codes if at most one in this many of its rows is flat. */
-    private static final int FLAT_ROW_DIVISOR = 8;
-
-    private static final int MAX_DICTIONARY_SIZE = 1024;
+    private static final int MAX_DICTIONARY_SIZE = 8192;
+    private static final int MIN_ROWS_PER_ENTRY = 4;
+    /** Encoding ends early if most of this many strings are distinct. */
+    private static final int TRIAL_ROW_COUNT = 1024;
 
     private final List<Batch> parts;
     private final int column;
@@ -69,46 +71,68 @@ final class ColumnConcatenation {
         return builder.build();
     }
 
+    /** Each thread encodes one range of parts with its own dictionary, whose codes are then translated. */
     private @Nullable ColumnVector tryConcatenateCodes() {
-        if (IntStream.range(0, parts.size())
-                        .filter(index -> getPart(index) instanceof BytesVector)
-                        .map(this::getRowCount)
-                        .sum()
-                > rowCount / FLAT_ROW_DIVISOR) {
-            return null;
-        }
+        int rangeCount = Math.min(context.getParallelism(), Math.ceilDiv(parts.size(), BATCHES_PER_MORSEL));
+        int[] firstParts = IntStream.rangeClosed(0, rangeCount)
+                .map(range -> (int) ((long) parts.size() * range / rangeCount))
+                .toArray();
+        int[][] partCodes = new int[parts.size()][];
+        @Nullable StringInterner[] rangeStrings = new StringInterner[rangeCount];
+        context.runInParallel(
+                rangeCount,
+                range -> rangeStrings[range] = tryEncodeParts(firstParts[range], firstParts[range + 1], partCodes));
         StringInterner strings = new StringInterner();
-        IdentityHashMap<BytesVector, int[]> translations = new IdentityHashMap<>();
-        int[][] partTranslations = new int[parts.size()][];
-        for (int index = 0; index < parts.size(); index++) {
-            int size = getPart(index) instanceof DictionaryVector coded ? coded.dictionarySize() : getRowCount(index);
-            BytesVector entries = getPart(index) instanceof DictionaryVector coded
-                    ? coded.dictionary()
-                    : (BytesVector) getPart(index);
-            int[] translation = translations.get(entries);
-            if (translation == null || translation.length < size) {
-                translation = new int[size];
-                strings.internRows(entries, size, translation);
-                translations.put(entries, translation);
-                context.yieldToScheduler();
-            }
-            partTranslations[index] = translation;
-            if (strings.getSize() > MAX_DICTIONARY_SIZE) {
+        int[][] translations = new int[parts.size()][];
+        for (int range = 0; range < rangeCount; range++) {
+            StringInterner entries = rangeStrings[range];
+            if (entries == null || isTooLarge(strings)) {
                 return null;
             }
+            int[] translation = new int[Math.max(1, entries.getSize())];
+            strings.internRows(entries.getValues(), entries.getSize(), translation);
+            Arrays.fill(translations, firstParts[range], firstParts[range + 1], translation);
+        }
+        if (strings.getSize() == 0) {
+            return null;
         }
         int[] codes = new int[rowCount];
         forEachPart(index -> {
-            int[] translation = partTranslations[index];
-            int[] partCodes = getPart(index) instanceof DictionaryVector coded ? coded.codes() : null;
-            int count = getRowCount(index);
+            int[] translation = translations[index];
+            int[] source = partCodes[index];
             int firstRow = firstRows[index];
-            for (int row = 0; row < count; row++) {
-                codes[firstRow + row] = Math.max(0, translation[partCodes == null ? row : partCodes[row]]);
+            for (int row = 0; row < source.length; row++) {
+                codes[firstRow + row] = translation[Math.max(0, source[row])];
             }
         });
         return new DictionaryVector(
                 codes, concatenateNulls(), strings.getDictionary().values(), strings.getSize());
+    }
+
+    /** Stores the codes of the parts from {@code start} to before {@code end}, and returns their strings, or null if those are too many. */
+    private @Nullable StringInterner tryEncodeParts(int start, int end, int[][] partCodes) {
+        StringInterner strings = new StringInterner();
+        for (int index = start; index < end; index++) {
+            int count = getRowCount(index);
+            if (getPart(index) instanceof BytesVector flat
+                    && flat.sumLengths(0, count) > SplittingSink.TARGET_BATCH_BYTES) {
+                return null;
+            }
+            partCodes[index] = new int[count];
+            strings.internRows(getPart(index), count, partCodes[index]);
+            int encodedCount = firstRows[index + 1] - firstRows[start];
+            if (isTooLarge(strings)
+                    || (encodedCount >= TRIAL_ROW_COUNT && strings.getSize() > encodedCount - encodedCount / 8)) {
+                return null;
+            }
+            context.yieldToScheduler();
+        }
+        return strings;
+    }
+
+    private boolean isTooLarge(StringInterner strings) {
+        return strings.getSize() > Math.min(MAX_DICTIONARY_SIZE, rowCount / MIN_ROWS_PER_ENTRY)
+                || strings.getDataSize() > SplittingSink.TARGET_BATCH_BYTES / 4;
     }
 
     private BytesVector concatenateStrings() {

@@ -67,7 +67,15 @@ public final class KeySet implements ValueFilter {
         KeySet set = Layout.of(bounds.minimum(), bounds.maximum(), count, MAX_EXACT_BITS_PER_KEY)
                 .createSet();
         boolean isShared = RowRanges.isSplit(count);
-        RowRanges.forEachRange(count, context, (start, end) -> set.addKeys(keys, excluded, start, end, isShared));
+        RowRanges.forEachRange(count, context, (start, end) -> {
+            if (isShared && set.isContended(RowRanges.RANGE_ROW_COUNT)) {
+                KeySet part = set.createEmptyCopy();
+                part.addKeys(keys, excluded, start, end, false, null);
+                set.addSet(part, null);
+            } else {
+                set.addKeys(keys, excluded, start, end, isShared, null);
+            }
+        });
         return set;
     }
 
@@ -167,12 +175,8 @@ public final class KeySet implements ValueFilter {
         return selectedCount;
     }
 
-    /** Adds the keys from {@code start} to before {@code end}, atomically if the set {@code isShared} between threads. */
-    public void addKeys(long[] keys, boolean @Nullable [] excluded, int start, int end, boolean isShared) {
-        addKeys(keys, excluded, start, end, isShared, null);
-    }
-
-    /** Also adds each key that this set already has to {@code repeatedKeys}, a set of the same layout. */
+    /** Adds the keys from {@code start} to before {@code end}, atomically if the set {@code isShared} between threads.
+     * It also adds each key that this set already has to {@code repeatedKeys}, a set of the same layout. */
     public void addKeys(
             long[] keys,
             boolean @Nullable [] excluded,
@@ -196,11 +200,30 @@ public final class KeySet implements ValueFilter {
             }
             long bits = isExact ? 1L << position : computeBloomMask(position);
             if (repeatedKeys != null && (pendingBits & bits) != 0) {
-                repeatedKeys.setBits(wordIndex, pendingBits & bits, isShared, null);
+                repeatedKeys.setBits(wordIndex, pendingBits & bits, true, null);
             }
             pendingBits |= bits;
         }
         setBits(pendingIndex, pendingBits, isShared, repeatedKeys);
+    }
+
+    /** Returns whether a thread with {@code keyCount} keys should fill its own set. Atomic updates of few words wait for each other. */
+    public boolean isContended(long keyCount) {
+        return words.length <= Math.min(keyCount, RowRanges.RANGE_ROW_COUNT);
+    }
+
+    public KeySet createEmptyCopy() {
+        return new KeySet(minimum, maximum, isExact, new long[words.length]);
+    }
+
+    /** Like {@link #addKeys} for a set of the same layout. No thread may call that method on this set meanwhile. */
+    public synchronized void addSet(KeySet other, @Nullable KeySet repeatedKeys) {
+        for (int index = 0; repeatedKeys != null && index < words.length; index++) {
+            repeatedKeys.setBits(index, words[index] & other.words[index], true, null);
+        }
+        for (int index = 0; index < words.length; index++) {
+            words[index] |= other.words[index];
+        }
     }
 
     private void setBits(int wordIndex, long bits, boolean isShared, @Nullable KeySet repeatedKeys) {
@@ -211,7 +234,7 @@ public final class KeySet implements ValueFilter {
             previous = (long) WORDS.getAndBitwiseOr(words, wordIndex, bits);
         }
         if (repeatedKeys != null && (previous & bits) != 0) {
-            repeatedKeys.setBits(wordIndex, previous & bits, isShared, null);
+            repeatedKeys.setBits(wordIndex, previous & bits, true, null);
         }
     }
 

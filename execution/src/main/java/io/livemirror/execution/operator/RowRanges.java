@@ -2,7 +2,7 @@ package io.livemirror.execution.operator;
 
 /** Splits a loop over the rows of a join's build side among threads. */
 public final class RowRanges {
-    private static final int RANGE_ROW_COUNT = 1 << 16;
+    static final int RANGE_ROW_COUNT = 1 << 16;
 
     /** Smaller indexes fit a core's cache, where plain writes on one thread beat contended atomic ones on many. */
     private static final int MAX_SERIAL_ROW_COUNT = 1 << 18;

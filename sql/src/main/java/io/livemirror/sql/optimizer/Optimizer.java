@@ -27,7 +27,7 @@ public final class Optimizer {
         plan = new JoinReorderer(estimator)
                 .reorderJoins(sourceCount == 1 ? plan : aggregation.deduplicateSubqueries(plan));
         plan = new GroupKeyReducer(sourceCount == 1).reduceKeys(aggregation.pushAggregates(plan));
-        plan = new GroupKeyPushdown(allocator, estimator).pushKeys(plan);
+        plan = new BuildSidePushdown(allocator, estimator).pushExpressions(plan);
         plan = new UuidKeyRewriter(allocator).rewritePlan(GroupTopNPushdown.pushLimits(plan));
         return ConjunctOrder.orderConjuncts(plan);
     }

@@ -34,7 +34,8 @@ final class JoinIndex {
     private final int[] nextRows;
     private boolean hasDuplicates;
 
-    JoinIndex(long[] codes, boolean @Nullable [] excluded, int rowCount, OperatorContext context) {
+    /** If {@code needsOneRow}, the index may keep only one of the rows of each code. */
+    JoinIndex(long[] codes, boolean @Nullable [] excluded, int rowCount, boolean needsOneRow, OperatorContext context) {
         this.codes = codes;
         keySet = KeySet.build(codes, excluded, rowCount, context);
         probedSet = keySet.withNewSample();
@@ -50,12 +51,17 @@ final class JoinIndex {
         }
         slots = new int
                 [isDirect ? Long.SIZE * words.length : keySet.isExact() ? distinctCount : SLOTS_PER_ROW * rowCount + 1];
-        boolean isKnownUnique = distinctCount == rowCount;
-        nextRows = new int[isKnownUnique ? 0 : rowCount];
-        boolean isShared = RowRanges.isSplit(rowCount) && !isKnownUnique;
+        boolean hasNoChains = distinctCount == rowCount || (needsOneRow && keySet.isExact());
+        nextRows = new int[hasNoChains ? 0 : rowCount];
+        boolean isShared = RowRanges.isSplit(rowCount) && !hasNoChains;
         RowRanges.forEachRange(rowCount, context, (start, end) -> {
             for (int row = end - 1; row >= start; row--) {
-                if (excluded == null || !excluded[row]) {
+                if (excluded != null && excluded[row]) {
+                    continue;
+                }
+                if (hasNoChains) {
+                    slots[findRank(codes[row])] = row + 1;
+                } else {
                     insertRow(row, isShared);
                 }
             }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a join's build side in memory, and their indexes. Immutable, so threads and sources can share it. */
 final class JoinTable {
     /** Up to this size, text columns are output as dictionaries, which lets consumers work once per build row. */
-    private static final int MAX_DICTIONARY_ROWS = 1024;
+    private static final int MAX_DICTIONARY_ROWS = 4096;
 
     /** Keeps every array of a table within the range of an int. */
     private static final long MAX_TABLE_BYTES = 2_000_000_000;
@@ -40,7 +40,6 @@ final class JoinTable {
 
     private final JoinDefinition definition;
     private final @Nullable BytesVector[] dictionaries;
-    private final @Nullable RepeatedStrings[] repeatedStrings;
 
     JoinTable(JoinDefinition definition, Batch rows, OperatorContext context) {
         this.definition = definition;
@@ -52,32 +51,30 @@ final class JoinTable {
                 computeCodes(encoding, context),
                 definition.findUnmatchableRows(keys, keys.length, rowCount),
                 rowCount,
+                encoding.isExact() && !definition.type.hasRightColumns() && definition.condition == null,
                 context);
         if (definition.hasNullAwareKeys()) {
             definiteEncoding = new KeyEncoding(definition, keys, definition.definiteKeyCount, rowCount, context);
             long[] codes = computeCodes(definiteEncoding, context);
             boolean[] unmatchable = definition.findUnmatchableRows(keys, definition.definiteKeyCount, rowCount);
-            definiteIndex = new JoinIndex(codes, unmatchable, rowCount, context);
+            definiteIndex = new JoinIndex(codes, unmatchable, rowCount, false, context);
             boolean[] excluded = new boolean[rowCount];
             for (int row = 0; row < rowCount; row++) {
                 excluded[row] = (unmatchable != null && unmatchable[row]) || !definition.hasUnknownKey(keys, row);
             }
-            unknownRowIndex = new JoinIndex(codes, excluded, rowCount, context);
+            unknownRowIndex = new JoinIndex(codes, excluded, rowCount, false, context);
         } else {
             definiteEncoding = encoding;
             definiteIndex = null;
             unknownRowIndex = null;
         }
         dictionaries = new BytesVector[rows.columns().length];
-        repeatedStrings = new RepeatedStrings[dictionaries.length];
-        for (int column = 0; column < dictionaries.length && rowCount <= RepeatedStrings.MAX_ROW_COUNT; column++) {
+
+        for (int column = 0; column < dictionaries.length && rowCount <= MAX_DICTIONARY_ROWS; column++) {
             if (rows.columns()[column] instanceof BytesVector bytes
-                    && definition.rightTypes.get(column).kind() != TypeKind.NUMERIC) {
-                if (rowCount > MAX_DICTIONARY_ROWS) {
-                    repeatedStrings[column] = new RepeatedStrings(bytes, rowCount);
-                } else if (bytes.nulls() == null) {
-                    dictionaries[column] = bytes;
-                }
+                    && definition.rightTypes.get(column).kind() != TypeKind.NUMERIC
+                    && bytes.nulls() == null) {
+                dictionaries[column] = bytes;
             }
         }
     }
@@ -90,10 +87,7 @@ final class JoinTable {
     }
 
     ColumnVector selectColumn(int column, int[] buildRows, int count) {
-        RepeatedStrings strings = repeatedStrings[column];
-        if (strings != null) {
-            return strings.selectRows(buildRows, count);
-        }
+
         BytesVector dictionary = dictionaries[column];
         return dictionary == null
                 ? rows.columns()[column].select(buildRows, count)
