@@ -17,6 +17,9 @@ public final class QueriesCommand extends SuiteCommand {
     @Option(names = "--holdout", description = "Runs a second suite, for which the engine has not been tuned.")
     boolean runsHoldoutSuite;
 
+@Option(names = "--extra", description = "Runs a third suite of longer queries, for which the engine has been tuned little.")
+boolean runsExtraSuite;
+
     @Override
     SuiteData createData() {
         return new WebData(scaleFactor);
@@ -24,6 +27,7 @@ public final class QueriesCommand extends SuiteCommand {
 
     @Override
     List<SuiteQuery> readQueries() throws IOException {
-        return SuiteQuery.readQueries(runsHoldoutSuite ? "holdout.sql" : "main.sql");
+        WorkloadOptions.checkOption(!(runsHoldoutSuite && runsExtraSuite), "--holdout and --extra exclude each other");
+return SuiteQuery.readQueries(runsHoldoutSuite ? "holdout.sql" : runsExtraSuite ? "extra.sql" : "main.sql");
     }
 }

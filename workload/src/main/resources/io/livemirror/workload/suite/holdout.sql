@@ -1,91 +1,95 @@
--- bounce_rate
-SELECT device, count(*), avg((view_count = 1)::integer)
-FROM (SELECT session_id, device, count(*) AS view_count FROM page_view WHERE viewed_at < '2026-02-15' GROUP BY 1, 2) s
+-- status_by_week
+SELECT date_trunc('week', viewed_at)::date, count(*) FILTER (WHERE status BETWEEN 300 AND 399),
+       count(*) FILTER (WHERE status >= 400), sum(byte_count)
+FROM page_view WHERE device IN ('phone', 'tablet') GROUP BY 1 ORDER BY 1;
+
+-- size_classes
+SELECT CASE WHEN byte_count < 10000 THEN 'small' WHEN byte_count < 100000 THEN 'medium' ELSE 'large' END,
+       count(*), min(duration_ms), corr(byte_count, duration_ms)
+FROM page_view GROUP BY 1 ORDER BY 1;
+
+-- one_user_history
+SELECT view_id, url, duration_ms FROM page_view WHERE user_id = 77 ORDER BY viewed_at DESC, view_id LIMIT 50;
+
+-- slowest_titles
+SELECT title, avg(duration_ms), count(*) FROM page_view WHERE viewed_at >= '2026-05-01'
+GROUP BY 1 HAVING count(*) >= 20 ORDER BY 2 DESC, 1 LIMIT 15;
+
+-- referrer_pairs
+SELECT referrer, country, count(*) FROM page_view WHERE referrer LIKE 'http://%' AND status = 200
+GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 20;
+
+-- path_depths
+SELECT length(url) - length(replace(url, '/', '')), count(*), avg(byte_count) FROM page_view
+WHERE viewed_at < '2026-04-01' GROUP BY 1 ORDER BY 1;
+
+-- item_numbers
+SELECT substring(url FROM '/item/([0-9]+)')::integer % 10, count(*) FROM page_view WHERE url LIKE '%/item/%'
 GROUP BY 1 ORDER BY 1;
-
--- weekly_retention
-WITH activity AS (SELECT DISTINCT user_id, date_trunc('week', purchased_at)::date AS week FROM purchase),
-cohort AS (SELECT user_id, min(week) AS first_week FROM activity GROUP BY 1)
-SELECT first_week, week - first_week, count(*) FROM activity JOIN cohort USING (user_id) GROUP BY 1, 2 ORDER BY 1, 2;
-
--- error_pages
-SELECT title, count(*), count(DISTINCT country) FROM page_view WHERE status IN (404, 500, 503)
-GROUP BY 1 HAVING count(*) > 5 ORDER BY 2 DESC, 1 LIMIT 20;
-
--- browser_versions
-SELECT substring(user_agent FROM '\) (\w+/\d+)'), count(*), round(100.0 * count(*) / sum(count(*)) OVER (), 3)
-FROM page_view WHERE user_agent NOT ILIKE '%bot%' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20;
 -- DuckDB
-SELECT regexp_extract(user_agent, '\) (\w+/\d+)', 1), count(*), round(100.0 * count(*) / sum(count(*)) OVER (), 3)
-FROM page_view WHERE user_agent NOT ILIKE '%bot%' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20;
-
--- url_templates
-SELECT regexp_replace(url, '\d+', 'N', 'g'), sum(byte_count) FROM page_view WHERE duration_ms > 10000
-GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20;
-
--- valid_emails
-SELECT plan, count(*) FROM app_user WHERE email ~ '^[a-z]+\.[a-z0-9]+@[a-z]{3,7}\.[a-z]+$' GROUP BY 1 ORDER BY 1;
--- DuckDB
-SELECT plan, count(*) FROM app_user WHERE regexp_matches(email, '^[a-z]+\.[a-z0-9]+@[a-z]{3,7}\.[a-z]+$') GROUP BY 1 ORDER BY 1;
-
--- internal_links
-SELECT country, count(*) FROM page_view WHERE split_part(url, '/', 3) = split_part(referrer, '/', 3)
-GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;
-
--- phrase_in_title
-SELECT count(*) FROM page_view WHERE length(search_phrase) > 0 AND strpos(lower(title), search_phrase) > 0;
-
--- experiment
-SELECT properties ->> 'ab', count(*), stddev(duration_ms), count(*) FILTER (WHERE (properties -> 'tags' ->> 0) = 'nen')
-FROM page_view WHERE device <> 'tv' GROUP BY 1 ORDER BY 1;
-
--- busiest_minutes
-SELECT extract(epoch FROM date_trunc('minute', viewed_at)), sum(byte_count), max(duration_ms) FROM page_view
-GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;
-
--- daily_latency
-SELECT viewed_at::date, percentile_cont(0.95) WITHIN GROUP (ORDER BY byte_count / (duration_ms + 1.0::float8))
-FROM page_view WHERE status = 200 GROUP BY 1 ORDER BY 1;
-
--- latest_purchase
-SELECT state, count(*), sum(amount) FROM (
-  SELECT DISTINCT ON (user_id) state, amount FROM purchase ORDER BY user_id, purchased_at DESC, purchase_id) p
+SELECT regexp_extract(url, '/item/([0-9]+)', 1)::integer % 10, count(*) FROM page_view WHERE url LIKE '%/item/%'
 GROUP BY 1 ORDER BY 1;
 
--- spending_deciles
-SELECT decile, count(*), min(spent), sum(spent) FROM (
-  SELECT sum(amount) AS spent, ntile(10) OVER (ORDER BY sum(amount)) AS decile FROM purchase GROUP BY user_id) u
+-- campaign_reach
+SELECT properties ->> 'campaign', count(DISTINCT user_id) FROM page_view
+WHERE device = 'desktop' AND (properties ->> 'scroll')::integer > 50 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;
+
+-- distinct_phrases
+SELECT extract(month FROM viewed_at), count(DISTINCT search_phrase), count(DISTINCT user_agent) FROM page_view
+WHERE search_phrase <> '' GROUP BY 1 ORDER BY 1;
+
+-- landing_statuses
+SELECT status, count(*) FROM (
+    SELECT status, row_number() OVER (PARTITION BY session_id ORDER BY view_id) AS position
+    FROM page_view WHERE viewed_at >= '2026-06-01') v
+WHERE position = 1 GROUP BY 1 ORDER BY 1;
+
+-- order_quartiles
+SELECT quantity, percentile_cont(0.25) WITHIN GROUP (ORDER BY amount::float8),
+       percentile_cont(0.75) WITHIN GROUP (ORDER BY amount::float8), count(*)
+FROM purchase WHERE state <> 'cancelled' GROUP BY 1 ORDER BY 1;
+
+-- repeat_buyers
+SELECT least(purchase_count, 10), count(*), avg(day_count) FROM (
+    SELECT count(*) AS purchase_count, max(purchased_at)::date - min(purchased_at)::date AS day_count
+    FROM purchase GROUP BY user_id) u
 GROUP BY 1 ORDER BY 1;
 
--- status_transitions
-SELECT status, next_status, count(*) FROM (
-  SELECT status, lead(status, 1, 0) OVER (PARTITION BY session_id ORDER BY view_id) AS next_status FROM page_view) v
-GROUP BY 1, 2 ORDER BY 1, 2;
+-- weekly_moving_revenue
+SELECT purchased_on, sum(revenue) OVER (ORDER BY purchased_on ROWS 6 PRECEDING) FROM (
+    SELECT purchased_at::date AS purchased_on, sum(amount * (1 - tax_rate)) AS revenue FROM purchase GROUP BY 1) d
+ORDER BY 1;
 
--- category_growth
-SELECT category, month, revenue - lag(revenue) OVER (PARTITION BY category ORDER BY month) FROM (
-  SELECT category, extract(month FROM purchased_at) AS month, sum(quantity * price) AS revenue
-  FROM purchase JOIN product USING (product_id) WHERE state NOT IN ('returned', 'cancelled') GROUP BY 1, 2) m
-ORDER BY 1, 2;
+-- return_rates
+SELECT category, avg(CASE WHEN state = 'returned' THEN 1.0 ELSE 0.0 END), sum(amount - quantity * price)
+FROM purchase JOIN product USING (product_id) WHERE price > 5 GROUP BY 1 ORDER BY 1;
 
--- above_product_average
-SELECT count(*), sum(amount) FROM purchase p
-WHERE amount > (SELECT 2 * avg(amount) FROM purchase q WHERE q.product_id = p.product_id);
+-- best_sellers
+SELECT category, product_id, units FROM (
+    SELECT category, product_id, sum(quantity) AS units,
+           rank() OVER (PARTITION BY category ORDER BY sum(quantity) DESC, product_id) AS unit_rank
+    FROM purchase JOIN product USING (product_id) GROUP BY 1, 2) p
+WHERE unit_rank <= 2 ORDER BY 1, 2;
 
--- searching_buyers
-SELECT city, count(*) FROM app_user
-WHERE user_id IN (SELECT user_id FROM page_view WHERE search_phrase LIKE 's%' INTERSECT SELECT user_id FROM purchase WHERE quantity > 3)
-GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;
+-- largest_customers
+SELECT email, full_name, sum(amount) FROM app_user JOIN purchase USING (user_id)
+WHERE plan IN ('pro', 'enterprise') AND purchased_at >= '2026-03-01' GROUP BY 1, 2 ORDER BY 3 DESC, 1 LIMIT 25;
 
--- sales_cube
-SELECT plan, state, extract(year FROM signed_up_on), count(*), sum(amount * tax_rate)
-FROM purchase JOIN app_user USING (user_id) GROUP BY CUBE (1, 2, 3) ORDER BY 1, 2, 3;
-
--- product_reviews
-SELECT name, count(review), avg(length(review)), mode() WITHIN GROUP (ORDER BY quantity)
-FROM product LEFT JOIN purchase USING (product_id) GROUP BY product_id, name ORDER BY 2 DESC, 1 LIMIT 3;
-
--- device_combinations
-SELECT devices, count(*) FROM (
-  SELECT string_agg(DISTINCT device, ',' ORDER BY device) AS devices FROM page_view WHERE duration_ms > 1000 GROUP BY user_id) u
+-- same_day_conversions
+SELECT device, count(*) FROM page_view v
+WHERE search_phrase <> '' AND EXISTS (
+    SELECT 1 FROM purchase p WHERE p.user_id = v.user_id AND p.purchased_at::date = v.viewed_at::date)
 GROUP BY 1 ORDER BY 1;
+
+-- lapsed_buyers
+SELECT count(*) FROM (
+    SELECT user_id FROM purchase WHERE purchased_at < '2026-03-01'
+    EXCEPT SELECT user_id FROM page_view WHERE viewed_at >= '2026-06-01') u;
+
+-- share_of_user_total
+SELECT state, count(*) FROM (SELECT state, amount, sum(amount) OVER (PARTITION BY user_id) AS total FROM purchase) p
+WHERE amount > 0.9 * total GROUP BY 1 ORDER BY 1;
+
+-- reviews_naming_category
+SELECT category, count(*), max(length(review)) FROM purchase JOIN product USING (product_id)
+WHERE quantity > 2 AND position(category IN review) > 0 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;
