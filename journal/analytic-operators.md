@@ -38,7 +38,7 @@ a running sum of doubles from 478 to 203, and `ntile` over five partitions from 
 ## What remains
 
 - Large groupings hash a key up to five times and copy it about six times. Partitioning once at the sender, and shipping blocks
-  with their hashes, is the next step.
+  with their hashes, is the next step ([large-groupings.md](large-groupings.md)).
 - A window without `PARTITION BY`, or with a few partitions, evaluates on one thread each: about 3 times DuckDB's time.
 - Dividing numerics gives PostgreSQL's 16 to 20 digits in 128-bit arithmetic. DuckDB uses doubles, and is 2 to 10 times faster.
 - A thread's hash table, a window's current partition, and the rows of `string_agg` and percentiles are reserved, but still on the heap.

@@ -22,7 +22,7 @@ class LargeAggregationTest {
             CREATE TABLE visit (id bigint PRIMARY KEY, order_id bigint, customer_id integer, page text, session_id uuid, kind text,
               amount numeric(24,3), score float8, visited_at timestamptz)""";
 
-    /** Some orders are in two sources. A few unique customers have the highest amounts, which no sample finds. */
+    /** Some orders are in two sources. A few unique customers have the highest amounts, which a sample can miss. */
     private static final String INSERTION = """
             SELECT setseed(0.5);
             INSERT INTO visit
@@ -34,15 +34,16 @@ class LargeAggregationTest {
 
     private static final String TOP_PAGES =
             "SELECT page, count(*), max(amount) FROM visit GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 8";
-    private static final String TOP_CUSTOMERS =
-            "SELECT customer_id, sum(amount) FROM visit WHERE id > 2 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 9 OFFSET 1";
+    /** A bucket's total ignores the FILTER, so any sample leaves buckets for a second scan. */
+    private static final String FILTERED_TOP_PAGES =
+            "SELECT page, count(*) FILTER (WHERE id % 5000 = 0) FROM visit GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 8";
 
     /** The rows of each are compared by their number and a checksum. */
     private static final String QUERIES = """
             SELECT customer_id, kind, count(score) FROM visit GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 30
             SELECT page, sum(order_id) FROM visit GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
             SELECT page, sum(-order_id) FROM visit GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 10
-            SELECT page, count(*) FILTER (WHERE id % 5000 = 0) FROM visit GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 50
+            SELECT customer_id, sum(amount) FROM visit WHERE id > 2 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 9 OFFSET 1
             SELECT page, count(*) FROM visit GROUP BY 1 HAVING count(*) < 100 ORDER BY 2 DESC, 1 LIMIT 5
             SELECT session_id, sum(customer_id), avg(amount) FROM visit GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5
             SELECT session_id, kind, count(*), min(page), max(score) FROM visit GROUP BY 1, 2
@@ -77,7 +78,7 @@ class LargeAggregationTest {
             assertThat(explainQuery(databases, TOP_PAGES))
                     .contains("Group buckets skipped")
                     .doesNotContain("rescanned");
-            assertThat(explainQuery(databases, TOP_CUSTOMERS)).contains("Group buckets rescanned");
+            assertThat(explainQuery(databases, FILTERED_TOP_PAGES)).contains("Group buckets rescanned");
             Sql.execute(databases.livemirror, "SET exchange_min_rows = 40000; SET aggregate_cache = on");
             compareQueries(databases);
             compareQueries(databases);
@@ -85,7 +86,7 @@ class LargeAggregationTest {
     }
 
     private static void compareQueries(DifferentialDatabases databases) throws SQLException {
-        for (String query : Stream.concat(Stream.of(TOP_PAGES, TOP_CUSTOMERS), QUERIES.lines())
+        for (String query : Stream.concat(Stream.of(TOP_PAGES, FILTERED_TOP_PAGES), QUERIES.lines())
                 .toList()) {
             try (PreparedStatement statement = databases.postgres.prepareStatement(query)) {
                 String columns = IntStream.range(0, statement.getMetaData().getColumnCount())

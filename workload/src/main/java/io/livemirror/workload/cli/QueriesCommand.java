@@ -17,8 +17,10 @@ public final class QueriesCommand extends SuiteCommand {
     @Option(names = "--holdout", description = "Runs a second suite, for which the engine has not been tuned.")
     boolean runsHoldoutSuite;
 
-@Option(names = "--extra", description = "Runs a third suite of longer queries, for which the engine has been tuned little.")
-boolean runsExtraSuite;
+    @Option(
+            names = "--extra",
+            description = "Runs a third suite of longer queries, for which the engine has been tuned little.")
+    boolean runsExtraSuite;
 
     @Override
     SuiteData createData() {
@@ -28,6 +30,6 @@ boolean runsExtraSuite;
     @Override
     List<SuiteQuery> readQueries() throws IOException {
         WorkloadOptions.checkOption(!(runsHoldoutSuite && runsExtraSuite), "--holdout and --extra exclude each other");
-return SuiteQuery.readQueries(runsHoldoutSuite ? "holdout.sql" : runsExtraSuite ? "extra.sql" : "main.sql");
+        return SuiteQuery.readQueries(runsHoldoutSuite ? "holdout.sql" : runsExtraSuite ? "extra.sql" : "main.sql");
     }
 }
