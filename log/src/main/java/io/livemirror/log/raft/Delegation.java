@@ -27,7 +27,10 @@ final class Delegation {
     /** A relay is repeated after this many heartbeat intervals without an effect. Sooner, it would add to a congestion. */
     private static final int RELAY_TIMEOUT_TICK_COUNT = 10;
 
-    final long term;
+    /** A member lags if it takes this many heartbeat intervals to store what all its peers have stored. */
+private static final int LAG_TICK_COUNT = 10;
+
+final long term;
 
     private final RaftGroup group;
     private final ReplicatedLog node;
@@ -37,6 +40,8 @@ final class Delegation {
     private boolean isDirect;
     private boolean isBehind;
     private long behindStartNanos;
+private long catchUpIndex;
+private int catchUpTickCount;
 
     private final class Peer {
         final int nodeId;
@@ -142,7 +147,18 @@ final class Delegation {
                         >= group.getWindowBytes();
     }
 
-    void tick() {
+    /** A leader that lags writes no checkpoint, so the others' logs would fill. */
+boolean isLagging() {
+    return catchUpTickCount >= LAG_TICK_COUNT;
+}
+
+void tick() {
+if (log.getDurableIndex() >= catchUpIndex) {
+    catchUpIndex = peers.stream().mapToLong(peer -> peer.durableIndex).min().orElse(0);
+    catchUpTickCount = 0;
+} else {
+    catchUpTickCount++;
+}
         for (Peer peer : peers) {
             peer.isNoticeDue = true;
             peer.responsive &=

@@ -98,6 +98,16 @@ class FailoverTest {
     }
 
     @Test
+void leaderWhoseDiskCannotKeepUpHandsOver() {
+    leader.maximumWriteNanos = 550 * Scheduler.MILLISECOND;
+
+    for (int intervalIndex = 0; intervalIndex < 4; intervalIndex++) {
+        assertThat(measureMaximumLagMillis()).isLessThan(50);
+    }
+    assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
+}
+
+@Test
     void senderWithoutBandwidthForThreeCopiesRelaysAndStillHidesAStall() {
         sender.client.itemNanos = 3 * Scheduler.MILLISECOND / 2;
         scheduler.runFor(45 * Scheduler.SECOND);
