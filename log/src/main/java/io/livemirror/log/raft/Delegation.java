@@ -28,9 +28,9 @@ final class Delegation {
     private static final int RELAY_TIMEOUT_TICK_COUNT = 10;
 
     /** A member lags if it takes this many heartbeat intervals to store what all its peers have stored. */
-private static final int LAG_TICK_COUNT = 10;
+    private static final int LAG_TICK_COUNT = 10;
 
-final long term;
+    final long term;
 
     private final RaftGroup group;
     private final ReplicatedLog node;
@@ -40,8 +40,8 @@ final long term;
     private boolean isDirect;
     private boolean isBehind;
     private long behindStartNanos;
-private long catchUpIndex;
-private int catchUpTickCount;
+    private long catchUpIndex;
+    private int catchUpTickCount;
 
     private final class Peer {
         final int nodeId;
@@ -148,17 +148,18 @@ private int catchUpTickCount;
     }
 
     /** A leader that lags writes no checkpoint, so the others' logs would fill. */
-boolean isLagging() {
-    return catchUpTickCount >= LAG_TICK_COUNT;
-}
+    boolean isLagging() {
+        return catchUpTickCount >= LAG_TICK_COUNT;
+    }
 
-void tick() {
-if (log.getDurableIndex() >= catchUpIndex) {
-    catchUpIndex = peers.stream().mapToLong(peer -> peer.durableIndex).min().orElse(0);
-    catchUpTickCount = 0;
-} else {
-    catchUpTickCount++;
-}
+    void tick() {
+        if (log.getDurableIndex() >= catchUpIndex) {
+            catchUpIndex =
+                    peers.stream().mapToLong(peer -> peer.durableIndex).min().orElse(0);
+            catchUpTickCount = 0;
+        } else {
+            catchUpTickCount++;
+        }
         for (Peer peer : peers) {
             peer.isNoticeDue = true;
             peer.responsive &=

@@ -508,7 +508,7 @@ public final class RaftGroup {
                 | node.computeFlags()
                 | (current != null && current.isDirect() ? MemberFlags.DIRECT : 0)
                 | (current != null && current.isLagging() ? MemberFlags.AVOIDS_LEADERSHIP : 0)
-| (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)
+                | (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)
                 | (confirmed ? MemberFlags.CONFIRMED : 0);
     }
 

@@ -38,7 +38,7 @@ final class DiskMonitor implements AutoCloseable {
         if (space.hasRoomForChanges(logBytes) != acceptedChanges) {
             acceptedChanges = !acceptedChanges;
             LOGGER.warn(
-                    "The disk has {} MiB free and the log has {} MiB, so senders {}",
+                    "The disk has {} MiB free and must store {} MiB of log, so senders {}",
                     space.getFreeBytes() >> 20,
                     logBytes >> 20,
                     acceptedChanges ? "continue" : "wait");

@@ -147,7 +147,8 @@ final class Node {
                 storage,
                 fatalErrorHandler));
         addService(new DelayMonitor());
-        host.setDiskSpaceCheck(diskMonitor::hasRoomForChanges);
+        // With S3, the log's changes are written to the bucket, and the cache frees the space that local files need.
+        host.setDiskSpaceCheck(logBytes -> diskMonitor.hasRoomForChanges(config.s3() == null ? logBytes : 0));
         LOGGER.info("Recovered {} MiB of log", host.getLogBytes() >> 20);
         QueryService queries = addService(QueryService.start(
                 QueryServiceOptions.createDefault(

@@ -98,16 +98,16 @@ class FailoverTest {
     }
 
     @Test
-void leaderWhoseDiskCannotKeepUpHandsOver() {
-    leader.maximumWriteNanos = 550 * Scheduler.MILLISECOND;
+    void leaderWhoseDiskCannotKeepUpHandsOver() {
+        leader.maximumWriteNanos = 550 * Scheduler.MILLISECOND;
 
-    for (int intervalIndex = 0; intervalIndex < 4; intervalIndex++) {
-        assertThat(measureMaximumLagMillis()).isLessThan(50);
+        for (int intervalIndex = 0; intervalIndex < 4; intervalIndex++) {
+            assertThat(measureMaximumLagMillis()).isLessThan(50);
+        }
+        assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
     }
-    assertThat(cluster.findLeader(sender.sourceId)).isEqualTo(servingFollower);
-}
 
-@Test
+    @Test
     void senderWithoutBandwidthForThreeCopiesRelaysAndStillHidesAStall() {
         sender.client.itemNanos = 3 * Scheduler.MILLISECOND / 2;
         scheduler.runFor(45 * Scheduler.SECOND);
