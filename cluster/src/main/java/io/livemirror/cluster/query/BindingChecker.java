@@ -65,7 +65,8 @@ final class BindingChecker {
         IdentityHashMap<TableBinding, Optional<String>> problems = new IdentityHashMap<>();
         for (SourceDefinition source : snapshot.getSources()) {
             TableBinding binding = origin.findBinding(source.id());
-            String problem = binding == null
+            // A pushed source writes to the visible columns, whatever its binding has.
+            String problem = binding == null || source.origin() == null
                     ? null
                     : problems.computeIfAbsent(binding, _ -> findProblem(binding, columnIds))
                             .orElse(null);

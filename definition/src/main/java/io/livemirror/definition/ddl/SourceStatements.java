@@ -212,12 +212,16 @@ public final class SourceStatements {
             int tableId = CatalogObjects.getTable(catalog, searchPath, reload.tableName())
                     .schema()
                     .id();
-            SourceDefinition source = getFollowedSource(catalog, reload.name());
-            editor.putSource(
-                    source.withOrigin(Objects.requireNonNull(source.origin()).withReload(tableId)));
+            SourceDefinition source = CatalogObjects.getSource(catalog, reload.name());
             TableOrigin.Builder origin =
                     new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
-            origin.awaitedSourceIds.remove(source.id());
+            boolean wasAwaited = origin.awaitedSourceIds.remove(source.id());
+            // A source that cannot reload can still declare that it will not have the table.
+            if (!wasAwaited || (source.origin() != null && !source.finished())) {
+                editor.putSource(source.withOrigin(Objects.requireNonNull(
+                                getFollowedSource(catalog, reload.name()).origin())
+                        .withReload(tableId)));
+            }
             editor.putOrigin(tableId, origin.build());
         });
     }

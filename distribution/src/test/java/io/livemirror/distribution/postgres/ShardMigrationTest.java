@@ -4,6 +4,7 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.distribution.fixture.ChangeLog;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import java.util.List;
@@ -22,6 +23,52 @@ class ShardMigrationTest extends TwoShardTestBase {
     @BeforeEach
     void mirrorTables() throws Exception {
         mirrorShards(CREATE_TABLES);
+    }
+
+    @Test
+    void pushedRowsKeepTheirValuesThroughAMigration() throws Exception {
+        List<String> tableNames = List.of("replaced", "backfilled", "renamed", "swapped");
+        for (String name : tableNames) {
+            shard.execute("CREATE TABLE %1$s (id int PRIMARY KEY, amount int); INSERT INTO %1$s VALUES (1, 10)"
+                    .formatted(name));
+        }
+        waitUntilEqual(shard, "TABLE swapped");
+        shard.execute(
+                "ALTER TABLE replaced ADD cents bigint; UPDATE replaced SET cents = 11",
+                "ALTER TABLE backfilled ADD cents bigint; UPDATE backfilled SET cents = 11");
+        waitForLoads();
+        cluster.execute("CREATE SOURCE pushed");
+        cluster.ingest(
+                        "pushed",
+                        ChangeLog.formatTransaction(
+                                1,
+                                1,
+                                tableNames.stream()
+                                        .map(name -> "{'op':'insert','table':'%s','row':{'id':2,'amount':77%s}}"
+                                                .formatted(name, name.equals("backfilled") ? ",'cents':78" : ""))
+                                        .toArray(String[]::new)))
+                .requireSuccess();
+        cluster.execute("ALTER SOURCE pushed FINISH");
+        waitUntil(() -> assertThat(queryShards("TABLE renamed")).contains("2|77"));
+
+        for (String step : List.of("DROP amount", "RENAME cents TO amount")) {
+            shard.execute("ALTER TABLE replaced " + step, "ALTER TABLE backfilled " + step);
+            waitForLoads();
+        }
+        shard.execute(
+                "ALTER TABLE renamed RENAME amount TO old_amount; ALTER TABLE renamed ADD amount int DEFAULT 5",
+                "CREATE TABLE copied (LIKE swapped INCLUDING ALL); INSERT INTO copied VALUES (1, 12)");
+        waitUntilEqual(shard, "TABLE copied");
+        shard.execute("ALTER TABLE swapped RENAME TO retired; ALTER TABLE copied RENAME TO swapped");
+
+        waitUntil(() -> {
+            assertThat(queryShards("TABLE replaced")).containsExactlyInAnyOrder("1|11", "2|77");
+            assertThat(queryShards("TABLE backfilled")).containsExactlyInAnyOrder("1|11", "2|78");
+            assertThat(queryShards("TABLE renamed")).containsExactlyInAnyOrder("1|5", "2|77");
+            assertThat(queryShards("TABLE swapped")).containsExactlyInAnyOrder("1|12", "2|77");
+        });
+        cluster.execute("ALTER SOURCE pushed RELOAD TABLE retired");
+        waitUntil(() -> assertThat(queryShards("TABLE retired")).containsExactly("1|10"));
     }
 
     @Test

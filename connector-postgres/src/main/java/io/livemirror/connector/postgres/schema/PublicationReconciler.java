@@ -54,6 +54,7 @@ public final class PublicationReconciler {
             @Nullable Catalog previousCatalog,
             IntUnaryOperator reloadCounts,
             IntPredicate hasIrreplaceableRows,
+            PushedBindings.ValueCounter valueCounter,
             ColumnFill.Preparer fillPreparer,
             boolean isStreamCurrent,
             LongSupplier nextMicros) {}
@@ -87,6 +88,7 @@ public final class PublicationReconciler {
 
     /** Returns the results by the tables' names on the source. The source must remove its rows of any other mirrored table. */
     public static Map<String, Result> reconcileTables(Input input, CatalogEditor editor) {
+        PushedBindings.recordBindings(input, editor);
         return new PublicationReconciler(input, editor).reconcile();
     }
 

@@ -229,6 +229,7 @@ final class FollowedTables {
     void reconcileTables(Publication publication, MemberSizes sizes, boolean isStreamCurrent) {
         ColumnFiller filler = new ColumnFiller(context, this);
         Map<Integer, Boolean> irreplaceable = new HashMap<>();
+        Map<Map.Entry<TableSchema, String>, Map<Integer, Long>> valueCounts = new HashMap<>();
         PublicationReconciler.Input input = new PublicationReconciler.Input(
                 context.sourceId(),
                 publication,
@@ -237,6 +238,8 @@ final class FollowedTables {
                 reconciledCatalog,
                 context::getReloadCount,
                 tableId -> irreplaceable.computeIfAbsent(tableId, context.mirror()::hasIrreplaceableRows),
+                (table, sourceName) -> valueCounts.computeIfAbsent(
+                        Map.entry(table, sourceName), _ -> context.mirror().countValues(table, sourceName)),
                 filler,
                 isStreamCurrent,
                 this::getNextMicros);

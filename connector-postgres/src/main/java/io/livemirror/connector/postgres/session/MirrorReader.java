@@ -20,6 +20,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.execution.expression.EvaluationContext;
@@ -33,8 +34,10 @@ import io.livemirror.sql.relation.RelationStatistics;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -77,6 +80,35 @@ public final class MirrorReader {
             return true;
         }
         return !batches.isEmpty();
+    }
+
+    /** Returns, by column id, the source's rows whose value is not the default, or nothing if the source cannot be read. */
+    Map<Integer, Long> countValues(TableSchema table, String sourceName) {
+        String items = table.columns().stream()
+                .map(column -> column.defaultText() == null
+                        ? "count(%s)".formatted(Purge.formatColumnName(column.id()))
+                        : "count(*) FILTER (WHERE %s::text IS DISTINCT FROM '%s')"
+                                .formatted(
+                                        Purge.formatColumnName(column.id()),
+                                        formatDefaultAsText(column).replace("'", "''")))
+                .collect(Collectors.joining(", "));
+        Map<Integer, Long> counts = new HashMap<>();
+        try {
+            readRows(table, sourceName, items, "", SnapshotOptions.NO_MIN_TIMESTAMP, (_, batch) -> {
+                for (int index = 0; index < table.columns().size(); index++) {
+                    counts.put(table.columns().get(index).id(), ((LongVector) batch.columns()[index]).values()[0]);
+                }
+            });
+            return counts;
+        } catch (LivemirrorException _) {
+            return Map.of();
+        }
+    }
+
+    /** A default is stored in its output format, which for a boolean differs from its cast to text. */
+    private static String formatDefaultAsText(ColumnSchema column) {
+        String text = Objects.requireNonNull(column.defaultText());
+        return column.type().equals(DataType.BOOLEAN) ? Boolean.toString(text.startsWith("t")) : text;
     }
 
     static String formatKey(TableSchema table) {
