@@ -106,11 +106,8 @@ final class ColumnMatcher {
     }
 
     private void claimByName(PublishedColumn column) {
-        List<Integer> peerIds = new ArrayList<>();
-        peers.forEach(peer -> peerIds.add(peer.findColumnId(column.name())));
-        if (!mirrored.oldBinding.columns().isEmpty()) {
-            peerIds.add(mirrored.findPushedColumnId(column.name()));
-        }
+        List<Integer> peerIds =
+                peers.stream().map(peer -> peer.findColumnId(column.name())).toList();
         List<Integer> candidates = new ArrayList<>(peerIds);
         candidates.addFirst(mirrored.findVisibleColumnId(column.name()));
         candidates.add(mirrored.oldBinding.findColumnId(column.name()));

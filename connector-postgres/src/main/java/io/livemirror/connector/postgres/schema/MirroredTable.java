@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +30,8 @@ final class MirroredTable {
 
     private final Catalog catalog;
     private final int sourceId;
-    private final IntPredicate hasIrreplaceableRows;
 
-    MirroredTable(Catalog catalog, int tableId, int sourceId, IntPredicate hasIrreplaceableRows) {
-        this.hasIrreplaceableRows = hasIrreplaceableRows;
+    MirroredTable(Catalog catalog, int tableId, int sourceId) {
         this.catalog = catalog;
         this.sourceId = sourceId;
         definition = Objects.requireNonNull(catalog.tables().get(tableId));
@@ -96,21 +93,6 @@ final class MirroredTable {
                 .orElse(0);
     }
 
-    /** Returns the column, which may be hidden, that has the values which clients have pushed as {@code name}, or 0. */
-    int findPushedColumnId(String name) {
-        return editor.getColumns().stream()
-                .filter(column -> getSourceName(column).equals(name) && hasPushedRows())
-                .min(Comparator.comparing(HiddenColumns::isHidden))
-                .map(ColumnSchema::id)
-                .orElse(0);
-    }
-
-    /** A pushed source has no binding, and is like a shard that never migrates. */
-    private boolean hasPushedRows() {
-        return !origin.bindings.keySet().containsAll(catalog.sources().keySet())
-                && hasIrreplaceableRows.test(definition.schema().id());
-    }
-
     /** Returns the column that last had {@code name} before a rename, or 0. */
     int findFormerColumnId(String name) {
         return origin.formerColumnIds.getOrDefault(name, 0);
@@ -134,7 +116,7 @@ final class MirroredTable {
 
     /**
      * Derives what queries see from the bindings. The first source that adds, renames or drops a column decides, but a
-     * dropped column is only hidden while another source has values of it, because a later step of a migration can restore its name.
+     * dropped column is only hidden while another source fills it, because a later step of a migration can restore its name.
      */
     void updateVisibleColumns(Set<Integer> keyColumnIds) {
         List<TableBinding> active = listActiveBindings();
@@ -147,8 +129,7 @@ final class MirroredTable {
             List<TableBinding.Column> bound = listBoundColumns(active, columnId);
             if ((isReleased || HiddenColumns.isHidden(column))
                     && listBoundColumns(all, columnId).isEmpty()
-                    && !keyColumnIds.contains(columnId)
-                    && !hasPushedRows()) {
+                    && !keyColumnIds.contains(columnId)) {
                 editor.dropColumn(column.name());
             } else if (isReleased) {
                 hideColumn(column);

@@ -49,7 +49,7 @@ final class TableReconciler {
         this.catalog = catalog;
         this.tableId = tableId;
         this.table = table;
-        mirrored = new MirroredTable(catalog.getCatalog(), tableId, input.sourceId(), input.hasIrreplaceableRows());
+        mirrored = new MirroredTable(catalog.getCatalog(), tableId, input.sourceId());
         keyColumnIds = Set.copyOf(mirrored.definition.schema().keyColumnIds());
     }
 
