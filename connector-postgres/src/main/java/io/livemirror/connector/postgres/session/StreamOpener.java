@@ -59,7 +59,8 @@ final class StreamOpener {
     Start openStream(boolean isSlotUndecodable) throws SQLException, IOException, InterruptedException {
         SenderPosition saved = log.getSavedPosition();
         MappingState state = saved.stateId() == 0 ? null : context.store().findState(saved.stateId());
-        if (state == null && saved.stateId() != 0) {
+        boolean isStateLost = state == null && saved.stateId() != 0;
+if (isStateLost) {
             state = replaceLostState(saved);
         }
         if (state != null && state.identity().slotGeneration() > slot.generation()) {
@@ -89,11 +90,14 @@ final class StreamOpener {
         SourceConnection replication = connect(Purpose.REPLICATION);
         state = new MappingState(ServerIdentity.read(replication, slot), mappings);
         SenderPosition position = new SenderPosition(startLsn, context.store().writeState(state, saved.stateId()));
-        return new Start(startStream(replication, startLsn), position, state);
+        if (isStateLost) {
+emptyUnmappedTables(mappings);
+}
+return new Start(startStream(replication, startLsn), position, state);
     }
 
     /** A state can be damaged, and a restored checkpoint can name one that was deleted since. Only a reload continues then. */
-    private MappingState replaceLostState(SenderPosition saved) throws IOException, SQLException {
+    private @Nullable MappingState replaceLostState(SenderPosition saved) throws IOException, SQLException {
         MappingState newest = context.store().findNewestState();
         boolean isReloading = saved.offset() == NO_LSN
                 || (newest == null
@@ -103,17 +107,18 @@ final class StreamOpener {
             throw ServerIdentity.createHistoryError(
                     "the connector's state in postgres/%d/ is missing or damaged".formatted(context.sourceId()));
         }
-        if (newest != null) {
-            return newest;
-        }
-        Catalog catalog = context.catalogs().getCatalog();
-        for (TableDefinition table : catalog.tables().values()) {
-            if (catalog.bindings().getOrigin(table.schema().id()).findBinding(context.sourceId()) != null) {
-                log.getTransaction().beginLoad(table.schema());
-            }
-        }
-        return new MappingState(new ServerIdentity("", 0, slot.generation() - 1), Map.of());
-    }
+return newest;
+}
+
+/** Removes the source's rows from the tables that only a lost state named. Those still published start to load before the first heartbeat. */
+private void emptyUnmappedTables(Map<String, TableMapping> mappings) {
+Map<Integer, TableDefinition> tables = new TreeMap<>(context.catalogs().getCatalog().tables());
+mappings.values().forEach(mapping -> tables.remove(mapping.tableId()));
+for (TableDefinition table : tables.values()) {
+log.getTransaction().beginLoad(table.schema());
+log.getTransaction().endLoad(table.schema());
+}
+}
 
     /** The slot is confirmed only up to an earlier boundary, so that the server can send the saved one again. */
     private ReplicationStream resumeStream(SourceConnection replication, ServerIdentity identity, SenderPosition saved)
