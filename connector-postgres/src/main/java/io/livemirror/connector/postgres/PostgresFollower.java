@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /** Runs sessions of one source for as long as this node holds its log. Only the leader's session gets past opening the log. */
 final class PostgresFollower implements SourceFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(PostgresFollower.class);
-    private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration STATE_REFRESH_INTERVAL = Duration.ofSeconds(10);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
 
@@ -66,10 +66,11 @@ final class PostgresFollower implements SourceFollower {
     }
 
     private void runSessions(ConnectorContext context) {
-        Duration delay = LEADERSHIP_POLL_INTERVAL;
+        Duration delay = MIN_RETRY_DELAY;
         try {
-            for (SourceSession current = new SourceSession(context); setSession(current); Thread.sleep(delay)) {
-                String failure = current.runSession();
+            for (SourceSession current = new SourceSession(context); setSession(current); ) {
+long startNanos = System.nanoTime();
+String failure = current.runSession();
                 if (failure != null && (current.hasProgressed() || !failure.equals(error))) {
                     LOGGER.warn(
                             "Source {} stopped following PostgreSQL and will retry; system.sources has the cause",
@@ -78,9 +79,11 @@ final class PostgresFollower implements SourceFollower {
                 boolean isRepeated = failure != null && error != null && !current.hasProgressed();
                 delay = isRepeated
                         ? Duration.ofMillis(Math.min(delay.toMillis() * 2, MAX_RETRY_DELAY.toMillis()))
-                        : LEADERSHIP_POLL_INTERVAL;
+                        : MIN_RETRY_DELAY;
                 error = failure;
                 current = current.createSuccessor();
+// A session that has waited for the leadership is followed at once, so that one is always waiting.
+Thread.sleep(failure == null ? delay.minusNanos(System.nanoTime() - startNanos) : delay);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -22,8 +22,8 @@ public final class LocalStream implements IngestStream {
     /** What a queued batch costs besides its bytes, which also bounds the number of heartbeats. */
     private static final int BATCH_OVERHEAD_BYTES = 256;
 
-    /** How long a stream waits for an election to end. */
-    private static final long ELECTION_WAIT_MICROS = 500_000;
+    /** How long a stream waits for this node to become the leader. */
+    private static final long LEADERSHIP_WAIT_MICROS = 500_000;
 
     private final IngestListener listener;
     private final IngestEnvironment environment;
@@ -110,8 +110,8 @@ public final class LocalStream implements IngestStream {
         if (group.isLeader() && (!isOpened() || openTerm == group.getTerm())) {
             leadingMicros = nowMicros;
         } else if (isOpened()
-                || group.getResponsiveLeaderId() != 0
-                || nowMicros - leadingMicros > ELECTION_WAIT_MICROS) {
+                
+                || nowMicros - leadingMicros > LEADERSHIP_WAIT_MICROS) {
             redirect(group.getResponsiveLeaderId());
         }
     }
