@@ -27,7 +27,7 @@ public record PostgresSourceOptions(
                 publicationName,
                 parseInteger(options, "load_connections", 2, 1, 32),
                 parseInteger(options, "load_rows_per_second", 0, 0, 999_999_999),
-                parseInteger(options, "heartbeat_interval_ms", 5, 1, 10_000) * 1000L);
+                parseInteger(options, "heartbeat_interval_ms", 10, 1, 10_000) * 1000L);
     }
 
     private static int parseInteger(

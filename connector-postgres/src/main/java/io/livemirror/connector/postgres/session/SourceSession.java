@@ -64,6 +64,7 @@ public final class SourceSession {
                 return null;
             }
             isLeading = true;
+
             scope.startThread(context.formatThreadName("stream"), () -> followStream(log));
             Throwable failure = scope.waitForEnd();
             return failure == null ? null : describeFailure(context, failure);
@@ -131,6 +132,7 @@ public final class SourceSession {
         log.setReplicationStream(start.stream());
         watcher.pollCatalog();
         tables = followed;
+
         long firstLsn = start.position().offset();
         scope.startThread(
                 context.formatThreadName("position"),

@@ -16,8 +16,6 @@ import java.time.Instant;
  * through the next heartbeat, so loads run between batches and cost no hand-off per transaction.
  */
 final class StreamApplier {
-    private static final long POSTGRES_EPOCH_MICROS =
-            Instant.parse("2000-01-01T00:00:00Z").toEpochMilli() * 1000;
     private static final long NO_HEARTBEAT = Long.MIN_VALUE;
     /** Below the log's limit, so that the error names the source's clock. */
     private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(4);
@@ -71,7 +69,7 @@ final class StreamApplier {
         switch (type) {
             case 'I', 'U', 'D' -> router.applyChange(xid, type, message);
             case 'B' -> {
-                tables.advanceTo(message.getLong(), checkTimestamp(message.getLong() + POSTGRES_EPOCH_MICROS));
+                tables.advanceTo(message.getLong(), checkTimestamp(message.getLong() + ReplicationStream.EPOCH_MICROS));
                 xid = message.getInt();
                 router.beginTransaction();
             }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.source.StreamPacer;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.source.SenderPosition;
@@ -39,14 +40,16 @@ final class StreamOpener {
     private final LogWriter log;
     private final SourceConnection control;
     private final ReplicationSlot slot;
+private final StreamPacer pacer;
     private volatile @Nullable String publicationProblem;
 
-    StreamOpener(ConnectorContext context, SessionScope scope, LogWriter log, SourceConnection control) {
+    StreamOpener(ConnectorContext context, SessionScope scope, LogWriter log, SourceConnection control) throws SQLException {
         this.context = context;
         this.scope = scope;
         this.log = log;
         this.control = control;
         slot = context.slot();
+pacer = StreamPacer.measureLink(control, context.options().heartbeatIntervalMicros() * 1000);
     }
 
     /** Returns why {@link #openStream} is waiting for the publication, or null. */
@@ -69,7 +72,11 @@ if (isStateLost) {
         if (state != null && state.identity().slotGeneration() == slot.generation() && saved.offset() != NO_LSN) {
             SourceConnection replication = connect(Purpose.REPLICATION);
             ReplicationStream stream = resumeStream(replication, state.identity(), saved);
-            if (!isSlotUndecodable && checkPublication()) {
+            // The server decodes up to the saved position meanwhile.
+boolean isContinued = !isSlotUndecodable && checkPublication();
+skipToSavedPosition(stream, saved);
+
+if (isContinued) {
                 return new Start(
                         stream,
                         new SenderPosition(saved.offset(), context.store().upgradeState(state, saved.stateId())),
@@ -124,19 +131,21 @@ log.getTransaction().endLoad(table.schema());
     private ReplicationStream resumeStream(SourceConnection replication, ServerIdentity identity, SenderPosition saved)
             throws SQLException {
         identity.requirePosition(replication, saved.offset());
-        int fingerprint = MappingStore.getFingerprint(saved.stateId());
-        if (fingerprint == 0) {
+        if (MappingStore.getFingerprint(saved.stateId()) == 0) {
             identity.requireTimeline(replication, saved.offset());
             slot.requireChangesAfter(control, saved.offset());
             return startStream(replication, saved.offset());
         }
-        ReplicationStream stream = startStream(replication, slot.requireChangesAfter(control, saved.offset() - 1));
-        if (!stream.skipToBoundary(saved.offset(), fingerprint)) {
+        return startStream(replication, slot.requireChangesAfter(control, saved.offset() - 1));
+}
+
+private static void skipToSavedPosition(ReplicationStream stream, SenderPosition saved) throws SQLException {
+int fingerprint = MappingStore.getFingerprint(saved.stateId());
+if (fingerprint != 0 && !stream.skipToBoundary(saved.offset(), fingerprint)) {
             throw ServerIdentity.createDivergence(
                     "its WAL lacks the record that the mirror applied at " + ReplicationSlot.formatLsn(saved.offset()));
         }
-        return stream;
-    }
+}
 
     /**
      * Marks every table as loading, and returns once that is saved and the publication is usable. No query can read the
@@ -177,11 +186,12 @@ log.getTransaction().endLoad(table.schema());
 
     /** The caller first checks the slot's position, because a slot that has advanced may be in use by another cluster. */
     private ReplicationStream startStream(SourceConnection replication, long startLsn) throws SQLException {
-        slot.terminateSender(control);
-        return new ReplicationStream(replication, slot, context.options().publicationName(), startLsn);
+slot.terminateSender(control);
+
+        return new ReplicationStream(replication, slot, context.options().publicationName(), startLsn, pacer);
     }
 
     private SourceConnection connect(Purpose purpose) throws SQLException {
-        return scope.addResource(context.server().connect(purpose));
+        return scope.addResource(context.server().connect(purpose, purpose == Purpose.REPLICATION ? pacer.getBufferBytes() : 0));
     }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.core.time.Clock;
 import java.sql.SQLException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -25,7 +26,6 @@ public final class HeartbeatEmitter {
         connection.queryText("SELECT set_config('livemirror.prefix', ?, false)", slot.heartbeatPrefix());
         String preparedDetector = null;
         while (true) {
-            long startNanos = System.nanoTime();
             String detector = detectorExpressions.get();
             if (!detector.equals(preparedDetector)) {
                 connection.execute("DEALLOCATE ALL; PREPARE heartbeat AS SELECT pg_logical_emit_message("
@@ -35,7 +35,8 @@ public final class HeartbeatEmitter {
                 preparedDetector = detector;
             }
             connection.execute("EXECUTE heartbeat");
-            LockSupport.parkNanos(startNanos + intervalNanos - System.nanoTime());
+            // The snapshot is the oldest heartbeat of all sources, so they all write theirs at the same times.
+LockSupport.parkNanos(intervalNanos - Clock.SYSTEM.getWallMicros() * 1000 % intervalNanos);
         }
     }
 }
