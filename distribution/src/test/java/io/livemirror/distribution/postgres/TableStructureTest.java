@@ -205,9 +205,10 @@ class TableStructureTest extends TwoShardTestBase {
                 "INSERT INTO item VALUES (1, 0, " + body + ")",
                 "");
         String query = "SELECT id, version FROM item WHERE digest IS DISTINCT FROM md5(version::text || body)";
-        try (Connection holder = cluster.connect(1);
-                Connection reader = cluster.connect(1)) {
-            Sql.execute(holder, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM item");
+        // A source without a watermark holds the horizon back, so every later snapshot stays readable.
+        cluster.execute("CREATE SOURCE idle");
+        try (Connection reader = cluster.connect(1)) {
+            Sql.execute(reader, "SET excluded_sources = idle");
             shard.execute(
                     "DO $$ BEGIN FOR n IN 1..%d LOOP %s END LOOP; END $$".formatted(bulkRowCount == 0 ? 12 : 1, steps));
             assertAllEqualNow("TABLE commit_time");
