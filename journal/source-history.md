@@ -28,7 +28,9 @@ With `synchronous_standby_names = '*'`, a commit waited for the mirror, which wa
 slot advances only by a reported flush position, and that same position makes a receiver a candidate. Each confirmation is
 therefore followed by a status without one, so a real standby is always chosen. If there is no real standby, the cycle
 remains. After 1 s the connector then confirms the commit on a physical stream that has no slot. The first version confirmed
-it on the source's slot, ahead of the log, so a session that ended in that moment lost the slot.
+it on the source's slot, ahead of the log, so a session that ended in that moment lost the slot. Nothing then released the next
+commit, which is the likely cause of the one run in which the test hung. The test now ends the session at that moment: the first
+version hangs in 4 of 4 runs. The current one passed 80 plain repetitions, and 24 in which its WAL sender was terminated at random.
 
 A test of `ACTIVATE` then hung on `TRUNCATE`, behind the lock of a throttled load. That is the same kind of defect, so loads
 now end when they block a statement. The cost is that a table whose DDL is more frequent than its load is long never loads.

@@ -5,7 +5,7 @@ public interface IngestService {
     /**
      * Starts a stream that supersedes the source's earlier one. The result goes to {@code listener}: {@link
      * IngestListener#onOpened}, or one of the calls that end a stream. On a member that does not lead, the stream first waits
- * half a second for that to change.
+     * half a second for that to change.
      */
     IngestStream openStream(int sourceId, IngestListener listener);
 }

@@ -69,8 +69,8 @@ final class PostgresFollower implements SourceFollower {
         Duration delay = MIN_RETRY_DELAY;
         try {
             for (SourceSession current = new SourceSession(context); setSession(current); ) {
-long startNanos = System.nanoTime();
-String failure = current.runSession();
+                long startNanos = System.nanoTime();
+                String failure = current.runSession();
                 if (failure != null && (current.hasProgressed() || !failure.equals(error))) {
                     LOGGER.warn(
                             "Source {} stopped following PostgreSQL and will retry; system.sources has the cause",
@@ -82,8 +82,8 @@ String failure = current.runSession();
                         : MIN_RETRY_DELAY;
                 error = failure;
                 current = current.createSuccessor();
-// A session that has waited for the leadership is followed at once, so that one is always waiting.
-Thread.sleep(failure == null ? delay.minusNanos(System.nanoTime() - startNanos) : delay);
+                // A session that has waited for the leadership is followed at once, so that one is always waiting.
+                Thread.sleep(failure == null ? delay.minusNanos(System.nanoTime() - startNanos) : delay);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -270,7 +270,9 @@ class SourceFailureTest extends MirrorTestBase {
                     .contains("synchronous_standby_names");
             connection.setNetworkTimeout(Runnable::run, 60_000);
             // The session ends as soon as it has released the commit, which must not have advanced the slot.
-Sql.execute(connection, "BEGIN; INSERT INTO item VALUES (2, 'b'); COMMIT; SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'livemirror'");
+            Sql.execute(
+                    connection,
+                    "BEGIN; INSERT INTO item VALUES (2, 'b'); COMMIT; SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'livemirror'");
             Sql.execute(connection, "ALTER TABLE item ADD size int DEFAULT 4; INSERT INTO item VALUES (3, 'c', 5)");
             Sql.execute(connection, "ALTER TABLE item ADD doubled int GENERATED ALWAYS AS (2 * id) STORED");
             waitUntilEqual(shard, "TABLE item");

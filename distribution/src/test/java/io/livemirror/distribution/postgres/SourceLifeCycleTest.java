@@ -158,24 +158,24 @@ class SourceLifeCycleTest extends MirrorTestBase {
 
     @Test
     void damagedStateIsRepairedOrReplacedByAReload() throws Exception {
-shard.execute("CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other VALUES (1)");
-cluster.execute(shard.formatCreateSource());
-assertEqualAfterLoad(shard, "TABLE other");
+        shard.execute("CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other VALUES (1)");
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE other");
         assertEqualAfterLoad(shard, "TABLE item");
         damageStates();
         waitUntil(() -> assertThat(listStates()).anyMatch(path -> path.toFile().length() > 1));
 
         cluster.getProcesses().stop();
         damageStates();
-shard.execute("DELETE FROM item WHERE id = 1; DROP TABLE other");
+        shard.execute("DELETE FROM item WHERE id = 1; DROP TABLE other");
         cluster.startStoppedNodes();
         waitUntil(() -> assertThat(queryStatus(shard, "error")).contains("missing or damaged", "RELOAD"));
         cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
         assertEqualAfterLoad(shard, "TABLE item");
-    assertThat(queryMirror(shard, "TABLE other")).isEmpty();
-}
+        assertThat(queryMirror(shard, "TABLE other")).isEmpty();
+    }
 
-private static void damageStates() throws IOException {
+    private static void damageStates() throws IOException {
         for (Path path : listStates()) {
             Files.writeString(path, "x");
         }

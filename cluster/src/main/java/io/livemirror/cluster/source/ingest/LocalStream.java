@@ -109,9 +109,7 @@ public final class LocalStream implements IngestStream {
         long nowMicros = environment.clock().getMicros();
         if (group.isLeader() && (!isOpened() || openTerm == group.getTerm())) {
             leadingMicros = nowMicros;
-        } else if (isOpened()
-                
-                || nowMicros - leadingMicros > LEADERSHIP_WAIT_MICROS) {
+        } else if (isOpened() || nowMicros - leadingMicros > LEADERSHIP_WAIT_MICROS) {
             redirect(group.getResponsiveLeaderId());
         }
     }

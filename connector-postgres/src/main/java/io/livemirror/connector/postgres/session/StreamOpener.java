@@ -1,7 +1,5 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.source.StreamPacer;
-import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.MappingState;
@@ -14,6 +12,7 @@ import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
+import io.livemirror.connector.postgres.source.StreamPacer;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -40,16 +39,17 @@ final class StreamOpener {
     private final LogWriter log;
     private final SourceConnection control;
     private final ReplicationSlot slot;
-private final StreamPacer pacer;
+    private final StreamPacer pacer;
     private volatile @Nullable String publicationProblem;
 
-    StreamOpener(ConnectorContext context, SessionScope scope, LogWriter log, SourceConnection control) throws SQLException {
+    StreamOpener(ConnectorContext context, SessionScope scope, LogWriter log, SourceConnection control)
+            throws SQLException {
         this.context = context;
         this.scope = scope;
         this.log = log;
         this.control = control;
         slot = context.slot();
-pacer = StreamPacer.measureLink(control, context.options().heartbeatIntervalMicros() * 1000);
+        pacer = StreamPacer.measureLink(control, context.options().heartbeatIntervalMicros() * 1000);
     }
 
     /** Returns why {@link #openStream} is waiting for the publication, or null. */
@@ -63,7 +63,7 @@ pacer = StreamPacer.measureLink(control, context.options().heartbeatIntervalMicr
         SenderPosition saved = log.getSavedPosition();
         MappingState state = saved.stateId() == 0 ? null : context.store().findState(saved.stateId());
         boolean isStateLost = state == null && saved.stateId() != 0;
-if (isStateLost) {
+        if (isStateLost) {
             state = replaceLostState(saved);
         }
         if (state != null && state.identity().slotGeneration() > slot.generation()) {
@@ -73,10 +73,10 @@ if (isStateLost) {
             SourceConnection replication = connect(Purpose.REPLICATION);
             ReplicationStream stream = resumeStream(replication, state.identity(), saved);
             // The server decodes up to the saved position meanwhile.
-boolean isContinued = !isSlotUndecodable && checkPublication();
-skipToSavedPosition(stream, saved);
+            boolean isContinued = !isSlotUndecodable && checkPublication();
+            skipToSavedPosition(stream, saved);
 
-if (isContinued) {
+            if (isContinued) {
                 return new Start(
                         stream,
                         new SenderPosition(saved.offset(), context.store().upgradeState(state, saved.stateId())),
@@ -98,9 +98,9 @@ if (isContinued) {
         state = new MappingState(ServerIdentity.read(replication, slot), mappings);
         SenderPosition position = new SenderPosition(startLsn, context.store().writeState(state, saved.stateId()));
         if (isStateLost) {
-emptyUnmappedTables(mappings);
-}
-return new Start(startStream(replication, startLsn), position, state);
+            emptyUnmappedTables(mappings);
+        }
+        return new Start(startStream(replication, startLsn), position, state);
     }
 
     /** A state can be damaged, and a restored checkpoint can name one that was deleted since. Only a reload continues then. */
@@ -114,18 +114,19 @@ return new Start(startStream(replication, startLsn), position, state);
             throw ServerIdentity.createHistoryError(
                     "the connector's state in postgres/%d/ is missing or damaged".formatted(context.sourceId()));
         }
-return newest;
-}
+        return newest;
+    }
 
-/** Removes the source's rows from the tables that only a lost state named. Those still published start to load before the first heartbeat. */
-private void emptyUnmappedTables(Map<String, TableMapping> mappings) {
-Map<Integer, TableDefinition> tables = new TreeMap<>(context.catalogs().getCatalog().tables());
-mappings.values().forEach(mapping -> tables.remove(mapping.tableId()));
-for (TableDefinition table : tables.values()) {
-log.getTransaction().beginLoad(table.schema());
-log.getTransaction().endLoad(table.schema());
-}
-}
+    /** Removes the source's rows from the tables that only a lost state named. Those still published start to load before the first heartbeat. */
+    private void emptyUnmappedTables(Map<String, TableMapping> mappings) {
+        Map<Integer, TableDefinition> tables =
+                new TreeMap<>(context.catalogs().getCatalog().tables());
+        mappings.values().forEach(mapping -> tables.remove(mapping.tableId()));
+        for (TableDefinition table : tables.values()) {
+            log.getTransaction().beginLoad(table.schema());
+            log.getTransaction().endLoad(table.schema());
+        }
+    }
 
     /** The slot is confirmed only up to an earlier boundary, so that the server can send the saved one again. */
     private ReplicationStream resumeStream(SourceConnection replication, ServerIdentity identity, SenderPosition saved)
@@ -137,15 +138,15 @@ log.getTransaction().endLoad(table.schema());
             return startStream(replication, saved.offset());
         }
         return startStream(replication, slot.requireChangesAfter(control, saved.offset() - 1));
-}
+    }
 
-private static void skipToSavedPosition(ReplicationStream stream, SenderPosition saved) throws SQLException {
-int fingerprint = MappingStore.getFingerprint(saved.stateId());
-if (fingerprint != 0 && !stream.skipToBoundary(saved.offset(), fingerprint)) {
+    private static void skipToSavedPosition(ReplicationStream stream, SenderPosition saved) throws SQLException {
+        int fingerprint = MappingStore.getFingerprint(saved.stateId());
+        if (fingerprint != 0 && !stream.skipToBoundary(saved.offset(), fingerprint)) {
             throw ServerIdentity.createDivergence(
                     "its WAL lacks the record that the mirror applied at " + ReplicationSlot.formatLsn(saved.offset()));
         }
-}
+    }
 
     /**
      * Marks every table as loading, and returns once that is saved and the publication is usable. No query can read the
@@ -186,12 +187,13 @@ if (fingerprint != 0 && !stream.skipToBoundary(saved.offset(), fingerprint)) {
 
     /** The caller first checks the slot's position, because a slot that has advanced may be in use by another cluster. */
     private ReplicationStream startStream(SourceConnection replication, long startLsn) throws SQLException {
-slot.terminateSender(control);
+        slot.terminateSender(control);
 
         return new ReplicationStream(replication, slot, context.options().publicationName(), startLsn, pacer);
     }
 
     private SourceConnection connect(Purpose purpose) throws SQLException {
-        return scope.addResource(context.server().connect(purpose, purpose == Purpose.REPLICATION ? pacer.getBufferBytes() : 0));
+        return scope.addResource(
+                context.server().connect(purpose, purpose == Purpose.REPLICATION ? pacer.getBufferBytes() : 0));
     }
 }

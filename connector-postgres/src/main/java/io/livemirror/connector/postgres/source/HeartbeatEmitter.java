@@ -36,7 +36,7 @@ public final class HeartbeatEmitter {
             }
             connection.execute("EXECUTE heartbeat");
             // The snapshot is the oldest heartbeat of all sources, so they all write theirs at the same times.
-LockSupport.parkNanos(intervalNanos - Clock.SYSTEM.getWallMicros() * 1000 % intervalNanos);
+            LockSupport.parkNanos(intervalNanos - Clock.SYSTEM.getWallMicros() * 1000 % intervalNanos);
         }
     }
 }

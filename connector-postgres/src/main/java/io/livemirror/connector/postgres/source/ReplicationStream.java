@@ -1,7 +1,5 @@
 package io.livemirror.connector.postgres.source;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Instant;
 import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -9,9 +7,11 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +26,15 @@ public final class ReplicationStream {
     public static final byte UNREADABLE_CHANGE = 'X';
 
     /** The zero of the protocol's timestamps. */
-public static final long EPOCH_MICROS = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli() * 1000;
+    public static final long EPOCH_MICROS =
+            Instant.parse("2000-01-01T00:00:00Z").toEpochMilli() * 1000;
 
-/** The reader pauses after a heartbeat that follows this much data, so not on an idle source. */
-private static final int MIN_BURST_BYTES = 512;
-/** It also pauses after this much data without a heartbeat. */
-private static final int MAX_BURST_BYTES = 256 << 10;
+    /** The reader pauses after a heartbeat that follows this much data, so not on an idle source. */
+    private static final int MIN_BURST_BYTES = 512;
+    /** It also pauses after this much data without a heartbeat. */
+    private static final int MAX_BURST_BYTES = 256 << 10;
 
-private static final int DATA_HEADER_BYTES = 1 + 3 * Long.BYTES;
+    private static final int DATA_HEADER_BYTES = 1 + 3 * Long.BYTES;
     private static final int STATUS_BYTES = 2 + 4 * Long.BYTES;
     private static final int PREFIX_OFFSET = 2 + Long.BYTES;
 
@@ -48,15 +49,21 @@ private static final int DATA_HEADER_BYTES = 1 + 3 * Long.BYTES;
     private final Deque<Boundary> boundaries = new ArrayDeque<>();
 
     private volatile boolean isUndecodable;
-private final StreamPacer pacer;
-private long burstByteCount;
-private long sentMicros;
-private boolean hasHeartbeat;
-private boolean isAtBoundary;
+    private final StreamPacer pacer;
+    private long burstByteCount;
+    private long sentMicros;
+    private boolean hasHeartbeat;
+    private boolean isAtBoundary;
 
     /** Starts with the first transaction that commits after {@code startLsn}. */
-    public ReplicationStream(SourceConnection replication, ReplicationSlot slot, String publicationName, long startLsn, StreamPacer pacer) throws SQLException {
-this.pacer = pacer;
+    public ReplicationStream(
+            SourceConnection replication,
+            ReplicationSlot slot,
+            String publicationName,
+            long startLsn,
+            StreamPacer pacer)
+            throws SQLException {
+        this.pacer = pacer;
         heartbeatPrefix = StandardCharsets.US_ASCII.encode(slot.heartbeatPrefix() + "\0");
         String encoding = replication.queryText("SHOW server_encoding");
         boolean hasAsciiName = StandardCharsets.US_ASCII.newEncoder().canEncode(publicationName);
@@ -134,8 +141,8 @@ this.pacer = pacer;
     /** Returns null for a frame that has no message for the caller. */
     private @Nullable ByteBuffer readFrame() throws SQLException {
         pauseAfterBurst();
-byte[] frame;
-try {
+        byte[] frame;
+        try {
             frame = copy.readFrame();
         } catch (SQLException exception) {
             isUndecodable = String.valueOf(exception.getSQLState()).matches("(0A|22|42|54)...");
@@ -152,21 +159,21 @@ try {
             return null;
         }
         ByteBuffer message = ByteBuffer.wrap(frame).position(DATA_HEADER_BYTES);
-burstByteCount += frame.length;
-sentMicros = message.getLong(DATA_HEADER_BYTES - Long.BYTES) + EPOCH_MICROS;
-isAtBoundary = false;
-return inspectMessage(message);
-}
+        burstByteCount += frame.length;
+        sentMicros = message.getLong(DATA_HEADER_BYTES - Long.BYTES) + EPOCH_MICROS;
+        isAtBoundary = false;
+        return inspectMessage(message);
+    }
 
-private void pauseAfterBurst() {
-if ((hasHeartbeat && isAtBoundary) || burstByteCount >= MAX_BURST_BYTES) {
-if (burstByteCount >= MIN_BURST_BYTES) {
-LockSupport.parkNanos(pacer.computePauseNanos(sentMicros, System.nanoTime()));
-}
-burstByteCount = 0;
-hasHeartbeat = false;
-}
-}
+    private void pauseAfterBurst() {
+        if ((hasHeartbeat && isAtBoundary) || burstByteCount >= MAX_BURST_BYTES) {
+            if (burstByteCount >= MIN_BURST_BYTES) {
+                LockSupport.parkNanos(pacer.computePauseNanos(sentMicros, System.nanoTime()));
+            }
+            burstByteCount = 0;
+            hasHeartbeat = false;
+        }
+    }
 
     private @Nullable ByteBuffer inspectMessage(ByteBuffer message) {
         int start = message.position();
@@ -175,9 +182,9 @@ hasHeartbeat = false;
             case 'M' -> {
                 if (!isHeartbeat(message)) {
                     return null;
-}
-hasHeartbeat = true;
-if (message.get(start + 1) == 0) {
+                }
+                hasHeartbeat = true;
+                if (message.get(start + 1) == 0) {
                     recordBoundary(message, message.getLong(start + 2));
                 }
             }
@@ -206,8 +213,8 @@ if (message.get(start + 1) == 0) {
     }
 
     private void recordBoundary(ByteBuffer message, long lsn) {
-isAtBoundary = true;
-boundaries.add(new Boundary(lsn, Checksums.computeChecksum(message) | 1));
+        isAtBoundary = true;
+        boundaries.add(new Boundary(lsn, Checksums.computeChecksum(message) | 1));
     }
 
     private static ByteBuffer createUnreadableChange(ByteBuffer change, String cause) {

@@ -103,19 +103,19 @@ public final class SourceServer {
     }
 
     public SourceConnection connect(Purpose purpose) throws SQLException {
-return connect(purpose, 0);
-}
+        return connect(purpose, 0);
+    }
 
-/** {@code receiveBufferBytes} is 0 for the kernel's automatic size. */
-public SourceConnection connect(Purpose purpose, int receiveBufferBytes) throws SQLException {
+    /** {@code receiveBufferBytes} is 0 for the kernel's automatic size. */
+    public SourceConnection connect(Purpose purpose, int receiveBufferBytes) throws SQLException {
         Properties all = new Properties();
         all.putAll(properties);
         all.setProperty("socketTimeout", Integer.toString(purpose == Purpose.BULK ? 0 : SOCKET_TIMEOUT_SECONDS));
         if (receiveBufferBytes > 0) {
-all.setProperty("socketFactory", ReceiveBufferSocketFactory.class.getName());
-all.setProperty("socketFactoryArg", Integer.toString(receiveBufferBytes));
-}
-if (purpose == Purpose.REPLICATION) {
+            all.setProperty("socketFactory", ReceiveBufferSocketFactory.class.getName());
+            all.setProperty("socketFactoryArg", Integer.toString(receiveBufferBytes));
+        }
+        if (purpose == Purpose.REPLICATION) {
             all.setProperty("replication", "database");
             all.setProperty("allowEncodingChanges", "true");
             all.setProperty("preferQueryMode", "simple");

@@ -10,10 +10,10 @@ import java.util.concurrent.TimeUnit;
  * behind never pauses (journal/postgres-throughput.md).
  */
 public final class StreamPacer {
-/** The delay exceeds the interval of heartbeats by this, so that the next one has been sent when a pause ends. */
-private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** The delay exceeds the interval of heartbeats by this, so that the next one has been sent when a pause ends. */
+    private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(11);
+    private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(11);
     private static final int MIN_BUFFER_BYTES = 16 << 10;
     /** Linux's default limit. A link that needs more keeps the kernel's automatic buffer, which can grow beyond it. */
     private static final int MAX_BUFFER_BYTES = 208 << 10;
@@ -24,14 +24,14 @@ private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(11);
     private static final int DRIFT_DIVISOR = 10_000;
 
     private final long delayNanos;
-private final long roundTripNanos;
+    private final long roundTripNanos;
     /** The lowest known difference between a message's arrival on the monotonic clock and its send time on the server's. */
     private long offsetNanos;
 
     private long updatedNanos;
 
     StreamPacer(long heartbeatNanos, long roundTripNanos, long offsetNanos, long nowNanos) {
-delayNanos = Math.min(heartbeatNanos + MARGIN_NANOS, MAX_DELAY_NANOS);
+        delayNanos = Math.min(heartbeatNanos + MARGIN_NANOS, MAX_DELAY_NANOS);
         this.roundTripNanos = roundTripNanos;
         this.offsetNanos = offsetNanos;
         updatedNanos = nowNanos;

@@ -30,6 +30,7 @@ class StreamPacerTest {
     @ParameterizedTest
     @CsvSource({"50, 16384", "2000, 120000", "20000, 0"})
     void bufferGrowsWithTheRoundTrip(long roundTripMicros, int expectedBytes) {
-        assertThat(new StreamPacer(0, roundTripMicros * 1000, 0, 0).getBufferBytes()).isCloseTo(expectedBytes, within(1));
+        assertThat(new StreamPacer(0, roundTripMicros * 1000, 0, 0).getBufferBytes())
+                .isCloseTo(expectedBytes, within(1));
     }
 }
