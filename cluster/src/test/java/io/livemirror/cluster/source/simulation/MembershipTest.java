@@ -52,10 +52,14 @@ class MembershipTest {
     void votersChangeAfterOneSealIfTheSenderCannotCloseItsEpoch() {
         moveAndSettle(List.of(1, 2, 3));
         cluster.objectStore.failureProbability = 1;
-        for (int attemptCount = 0; sender.isSaving(); attemptCount++) {
-            assertThat(attemptCount).isLessThan(10_000);
-        }
         RaftGroup group = cluster.getNode(1).findGroup(sender.sourceId);
+        for (int attemptCount = 0; !group.hasBackpressure() || sender.isSaving(); attemptCount++) {
+            assertThat(attemptCount).isLessThan(10_000);
+            // Replay can stop before the log is full. A new epoch acknowledges the backlog, which frees the window.
+            if (!sender.isSaving() && !group.hasBackpressure()) {
+                sender.reconnect();
+            }
+        }
         cluster.moveSource(sender.sourceId, List.of(1, 2, 4));
         cluster.waitUntil("the change is pending", group::hasPendingMembershipChange);
         long previousTerm = group.getTerm();
