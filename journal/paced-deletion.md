@@ -29,3 +29,12 @@ nodes' memory maps.
 With both changes, among many others, `overlapping-scans` passes at d36f9fa with a p99.9 lag of 55 ms, and a 40-minute
 `long-scan` at b3dd131 with 40 ms. Both ran on another machine than the failures. Whether pacing costs anything on a disk
 that is near its limit was not measured.
+
+## Surplus log segments
+
+At 3.5 M changes/s, log writes of 20 ms or more took 1 to 3% of the time in most runs, which raised p99 lag from 18 ms to 40 or more.
+Sampling `/sys/block/vda/stat` every 4 ms found 17 such stalls in three runs. Each coincided with a discard of 23 to 65 MiB, in most of
+them 31 to 34 MiB: the writer had deleted a free segment of 32 MiB, which it did whenever over twice as many were free as live.
+
+The threshold now follows a peak that decays by half a segment per rotation, and a deleted segment is truncated 2 MiB at a time in the
+background. On a disk that is nearly full, segments are still deleted at once.

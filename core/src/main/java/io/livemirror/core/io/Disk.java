@@ -47,6 +47,11 @@ public interface Disk {
     /** Deletes a file, or a directory with its contents, if it exists. Durable after {@link #syncDirectory}. */
     void deleteRecursively(Path path) throws IOException;
 
+    /** Deletes a file that nothing has open, and may free its blocks in the background. */
+    default void deleteGradually(Path path) throws IOException {
+        deleteRecursively(path);
+    }
+
     void syncDirectory(Path directory) throws IOException;
 
     /**

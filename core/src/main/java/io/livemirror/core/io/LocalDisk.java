@@ -26,6 +26,9 @@ final class LocalDisk implements Disk {
     /** The end of a long scan releases thousands of files at once. */
     private static final PacedCloser TEMPORARY_FILE_CLOSER = new PacedCloser("temporary-file-deletion", 16_384);
 
+    /** Discarding 32 MiB at once occupies a device for 20 ms; see journal/paced-deletion.md. */
+    private static final long TRUNCATION_STEP_BYTES = 2 << 20;
+
     @Override
     public ReadableFile openTemporaryFile(Path path) throws IOException {
         return new LocalFile(
@@ -116,6 +119,28 @@ final class LocalDisk implements Disk {
             }
         }
         Files.deleteIfExists(path);
+    }
+
+    @Override
+    public void deleteGradually(Path path) throws IOException {
+        FileChannel channel = FileChannel.open(path, WRITE);
+        try {
+            Files.delete(path);
+            for (long size = channel.size(); size > TRUNCATION_STEP_BYTES; size -= TRUNCATION_STEP_BYTES) {
+                long remainingBytes = size - TRUNCATION_STEP_BYTES;
+                TEMPORARY_FILE_CLOSER.scheduleClose(() -> tryTruncate(channel, remainingBytes));
+            }
+        } finally {
+            TEMPORARY_FILE_CLOSER.scheduleClose(channel);
+        }
+    }
+
+    private static void tryTruncate(FileChannel channel, long byteCount) {
+        try {
+            channel.truncate(byteCount);
+        } catch (IOException _) {
+            // Closing the channel frees the blocks.
+        }
     }
 
     @Override

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter {
     private static final int MAX_FRAME_BYTES = 4 << 20;
     private static final int MIN_FREE_SEGMENT_COUNT = 4;
+    private static final double PEAK_DECAY_PER_ROTATION = 0.5;
     private static final int LOW_DISK_FREE_SEGMENT_COUNT = 1;
     private static final long SPACE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -35,6 +36,7 @@ final class SegmentWriter {
     private final Deque<Segment> freeSegments;
     private Segment current;
     private long releasedGeneration;
+    private double peakLiveCount;
     private long checkedGeneration;
     private long spaceCheckNanos = System.nanoTime();
 
@@ -158,14 +160,14 @@ final class SegmentWriter {
             current = startSegment(current.generation + 1);
         }
         while (freeSegments.size() > LOW_DISK_FREE_SEGMENT_COUNT) {
-            deleteFreeSegment();
+            disk.deleteRecursively(removeFreeSegment());
         }
     }
 
-    private void deleteFreeSegment() throws IOException {
+    private Path removeFreeSegment() throws IOException {
         Segment surplus = freeSegments.removeLast();
         surplus.file.close();
-        disk.deleteRecursively(surplus.path);
+        return surplus.path;
     }
 
     private Segment startSegment(long generation) throws IOException {
@@ -176,9 +178,10 @@ final class SegmentWriter {
         SortedMap<Long, Segment> released = liveSegments.headMap(releasedGeneration);
         freeSegments.addAll(released.values());
         released.clear();
-        // One deletion per rotation shrinks the directory after a peak without stalling writes.
-        if (freeSegments.size() > Math.max(MIN_FREE_SEGMENT_COUNT, 2 * liveSegments.size())) {
-            deleteFreeSegment();
+        // The directory shrinks slowly after a peak, so that checkpoints that coincide do not make it shrink and grow.
+        peakLiveCount = Math.max(liveSegments.size(), peakLiveCount - PEAK_DECAY_PER_ROTATION);
+        if (freeSegments.size() > Math.max(MIN_FREE_SEGMENT_COUNT, 2 * peakLiveCount)) {
+            disk.deleteGradually(removeFreeSegment());
         }
         return segment;
     }
