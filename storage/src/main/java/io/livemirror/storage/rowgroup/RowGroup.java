@@ -95,12 +95,13 @@ public final class RowGroup {
         RowIdMap fileRowIds = file.getRowIds().prepareLookups(file.getRowCount());
         for (RowGroup source : sources) {
             int[] rowIndexes = source.listUndeletedRows(timestamp, object.firstRowId(), object.endRowId());
-            for (long rowId : source.rowIds.getRowIds(rowIndexes)) {
-                int rowIndex = fileRowIds.findRowIndex(rowId);
-                if (rowIndex < 0) {
-                    throw new IllegalStateException("%s lacks rowId=%d, which this replica has at timestamp=%d"
-                            .formatted(object, rowId, timestamp));
-                }
+            long[] liveRowIds = source.rowIds.getRowIds(rowIndexes);
+            int foundCount = fileRowIds.findRowIndexes(liveRowIds, 0, rowIndexes);
+            if (foundCount < liveRowIds.length) {
+                throw new IllegalStateException("%s lacks rowId=%d, which this replica has at timestamp=%d"
+                        .formatted(object, liveRowIds[foundCount], timestamp));
+            }
+            for (int rowIndex : rowIndexes) {
                 liveBits[rowIndex >>> 6] |= 1L << rowIndex;
             }
         }
