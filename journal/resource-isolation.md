@@ -68,3 +68,34 @@ cores after a start, and probes timed out for 30 to 60 s. `dashboard-overload --
 At 23c7d44, six minutes of generated load peaked at 849 MiB. One node on a 900 MiB file system made its sender wait at 93 MiB
 free, kept answering, and took the remaining rows once space was freed. Meanwhile its 33 MB checkpoint did not fit: on so
 small a disk, the two units between the thresholds are less than the write buffers.
+
+## A throttle by CPU time
+
+That throttle took up to 0.8 s to shrink, and its minimum was three quarters of `query_threads`, so three nodes on one machine
+saturated it for good. On a node that was saturated anyway, the two background slots at nice 10 got a fraction of a core, which cache
+refreshes took first, and scans timed out after 30 s. A pool now gets the idle cores minus a headroom, and at least a fixed amount of CPU
+time. The run queue's clock is no longer read.
+
+With 50 M rows, 25 s of warm-up and 20 s measured, one run each on a host without steal. The two columns ran on different machines,
+and both before [log segments were deleted gradually](paced-deletion.md#surplus-log-segments).
+
+| Scenario | With the throttle: lag p50 / p99 (ms), log stalls | With the changes below too |
+| --- | --- | --- |
+| `default` | 9.6 / 41, 2.2% | 9.7 / 18, none |
+| 600 scans | 10.3 / 51, 2.2%, at 32 scans/s | Not run |
+| `dashboard-overload` | 10.9 / 76, 2.3% | 11.1 / 56, 0.9% |
+| 600 cursors | 11.2 / 207, 1.4% | 10.5 / 69, 3.4% |
+
+Profiles of the cursors showed four costs, which were removed together. The nodes went from 5.01 to 4.37 CPU seconds per million changes.
+
+- Each new lease indexed all the others, under a lock that the log thread takes in each cycle.
+- Each 100 ms tick woke every suspended cursor. Query threads had 16,900 context switches a second, and now 7,200.
+- Each trim of a chain sorted all pins and rebuilt the sets of all of them.
+- The horizon waited up to 10 s for a checkpoint. A busy source now writes one early, which raised storage jobs from 1.6 to 2.1 cores.
+
+Under `dashboard-overload`, 35 of the 800 ordinary dashboards failed, and others waited up to 13 s. They shared their cost estimate with the
+uncached runs of the same plan. With separate estimates 7 failed, probably because two slow runs put a dashboard in the long queue, where its
+partial aggregates expire. Cacheable queries now have their own queues.
+
+Limiting the background pool to the idle cores even for a single scan gave an analyst p99 of 80 and 199 ms in two runs, against 85 and
+78 ms in 0.2.0, and no better lag. A pool below its guarantee therefore keeps all its slots.

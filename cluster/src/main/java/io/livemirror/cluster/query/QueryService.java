@@ -11,6 +11,8 @@ import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scheduler.QueryScheduler;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
@@ -45,6 +47,9 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     // Separate queues keep a burst of scans from delaying dashboards.
     private final AdmissionQueue freshAdmission;
     private final AdmissionQueue defaultAdmission;
+    /** A cached dashboard that waited behind the others would lose its partial aggregates, and become a scan. */
+    private final AdmissionQueue cachedAdmission;
+
     private final Set<GatewayQuery> queries = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("query-timer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
@@ -78,6 +83,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new QueryCosts());
         worker = new FragmentWorker(node);
         freshAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
+        cachedAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
         defaultAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
     }
 
@@ -98,11 +104,34 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     @Override
     public QueryResult startQuery(QueryRequest request) {
-        GatewayQuery query = new GatewayQuery(
-                services, request.snapshotOptions().hasStalenessLimit() ? freshAdmission : defaultAdmission, request);
+        GatewayQuery query = new GatewayQuery(services, chooseAdmission(request), request);
         queries.add(query);
         query.start(() -> queries.remove(query));
         return query.getResult();
+    }
+
+    private AdmissionQueue chooseAdmission(QueryRequest request) {
+        if (!request.snapshotOptions().hasStalenessLimit()) {
+            return defaultAdmission;
+        }
+        return request.isAggregateCacheEnabled() && aggregatesScan(request.plan(), false)
+                ? cachedAdmission
+                : freshAdmission;
+    }
+
+    /** Returns whether the plan has an aggregate over a projected table scan, which is what the cache holds. */
+    private static boolean aggregatesScan(PlanNode plan, boolean isAggregated) {
+        if (plan instanceof PlanNode.TableScan) {
+            return isAggregated;
+        }
+        boolean aggregatesInput =
+                plan instanceof PlanNode.Aggregate || (isAggregated && plan instanceof PlanNode.Project);
+        for (PlanNode input : PlanNodes.getInputs(plan)) {
+            if (aggregatesScan(input, aggregatesInput)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
@@ -127,7 +156,9 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     /** Returns how many queries of this gateway wait for admission. */
     public int getQueuedQueryCount() {
-        return freshAdmission.getWaitingCount() + defaultAdmission.getWaitingCount();
+        return cachedAdmission.getWaitingCount()
+                + freshAdmission.getWaitingCount()
+                + defaultAdmission.getWaitingCount();
     }
 
     public long getSpilledBytes() {
@@ -150,6 +181,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             services.snapshots().onTick();
             services.remoteFragments().onTick();
             worker.onTick();
+            cachedAdmission.onTick();
             freshAdmission.onTick();
             defaultAdmission.onTick();
             node.scheduler().adjustSlotCounts(stores.getReplayCpuNanos());

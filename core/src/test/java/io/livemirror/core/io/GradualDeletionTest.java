@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class GradualDeletionTest {
     @Test
     @Timeout(60)
-    void removesTheNameAtOnceAndTruncatesToTheLastStep(@TempDir Path directory) throws IOException, InterruptedException {
+    void removesTheNameAtOnceAndTruncatesToTheLastStep(@TempDir Path directory)
+            throws IOException, InterruptedException {
         Path path = Files.write(directory.resolve("segment"), new byte[5 << 20]);
         try (FileChannel observer = FileChannel.open(path)) {
             Disk.LOCAL.deleteGradually(path);

@@ -64,16 +64,16 @@ public final class QueryScheduler implements AutoCloseable {
     public QueryScheduler(int slotCount, MemoryPool memory) {
         this.memory = memory;
         this.slotCount = slotCount;
-        foreground = createPool(MIN_FOREGROUND_CORES, FOREGROUND_HEADROOM, true);
-        background = createPool(MIN_BACKGROUND_CORES, BACKGROUND_HEADROOM, false);
+        foreground = createPool(MIN_FOREGROUND_CORES, FOREGROUND_HEADROOM);
+        background = createPool(MIN_BACKGROUND_CORES, BACKGROUND_HEADROOM);
         suspendedMemory = memory.createChild(memory.getLimitBytes() / 2);
         threadStarter.prestartCoreThread();
     }
 
-    private SlotPool createPool(double minCores, double headroomShare, boolean allowsBursts) {
+    private SlotPool createPool(double minCores, double headroomShare) {
         int coreCount = idleCores.getCoreCount();
         SlotThrottle throttle = new SlotThrottle(
-                slotCount, Math.max(minCores, GUARANTEED_SHARE * coreCount), headroomShare * coreCount, allowsBursts);
+                slotCount, Math.max(minCores, GUARANTEED_SHARE * coreCount), headroomShare * coreCount);
         return new SlotPool(slotCount, throttle, this::startThread);
     }
 

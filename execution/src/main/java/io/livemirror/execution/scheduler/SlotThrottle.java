@@ -15,19 +15,14 @@ final class SlotThrottle {
     private final int maxSlotCount;
     private final double guaranteedCores;
     private final double headroomCores;
-    private final boolean allowsBursts;
+
     private final LongAdder cpuNanos = new LongAdder();
 
-    /**
-     * Creates a throttle that grants {@code guaranteedCores} at any load, and more while {@code headroomCores} stay idle.
-     *
-     * @param allowsBursts whether a pool that uses less than its guarantee may have more slots than there are idle cores
-     */
-    SlotThrottle(int maxSlotCount, double guaranteedCores, double headroomCores, boolean allowsBursts) {
+    /** Creates a throttle that grants {@code guaranteedCores} at any load, and more while {@code headroomCores} stay idle. */
+    SlotThrottle(int maxSlotCount, double guaranteedCores, double headroomCores) {
         this.maxSlotCount = maxSlotCount;
         this.guaranteedCores = guaranteedCores;
         this.headroomCores = headroomCores;
-        this.allowsBursts = allowsBursts;
     }
 
     /** Adds a thread's CPU time since its previous report. Thread-safe. */
@@ -43,7 +38,7 @@ final class SlotThrottle {
         double usedCores = (double) cpuNanos.sumThenReset() / elapsedNanos;
         double allowedCores = Math.max(guaranteedCores, usedCores + idleCores - headroomCores);
         double targetCount = allowedCores;
-        if (allowsBursts && usedCores < guaranteedCores) {
+        if (usedCores < guaranteedCores) {
             targetCount = maxSlotCount;
         } else if (hasWaitingRequest) {
             targetCount = slotCount * allowedCores / usedCores;

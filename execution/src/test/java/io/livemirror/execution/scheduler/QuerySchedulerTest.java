@@ -172,7 +172,7 @@ final class QuerySchedulerTest {
 
     @Test
     void throttleShrinksAtOnceAndGrowsByOneSlot() {
-        SlotThrottle throttle = new SlotThrottle(16, 2, 4, false);
+        SlotThrottle throttle = new SlotThrottle(16, 2, 4);
         assertThat(computeSlotCount(throttle, 16, 16, 0)).isEqualTo(12);
         assertThat(computeSlotCount(throttle, 12, 12, 4)).isEqualTo(12);
         assertThat(computeSlotCount(throttle, 12, 12, 9)).isEqualTo(13);
@@ -181,7 +181,7 @@ final class QuerySchedulerTest {
 
     @Test
     void throttleAddsSlotsOnSaturatedMachineUntilPoolGetsItsGuaranteedCores() {
-        SlotThrottle throttle = new SlotThrottle(16, 2, 4, false);
+        SlotThrottle throttle = new SlotThrottle(16, 2, 4);
         int slotCount = 2;
         for (int tick = 0; tick < 20; tick++) {
             slotCount = computeSlotCount(throttle, slotCount, 0.25 * slotCount, 0);
@@ -190,10 +190,8 @@ final class QuerySchedulerTest {
     }
 
     @Test
-    void unusedPoolHasTheIdleCoresUnlessItAllowsBursts() {
-        assertThat(new SlotThrottle(16, 2, 4, false).computeSlotCount(16, false, 100, 10))
-                .isEqualTo(6);
-        assertThat(new SlotThrottle(16, 2, 4, true).computeSlotCount(16, false, 100, 0))
+    void poolBelowItsGuaranteeKeepsAllSlotsForBursts() {
+        assertThat(new SlotThrottle(16, 2, 4).computeSlotCount(16, false, 100, 0))
                 .isEqualTo(16);
     }
 
