@@ -48,9 +48,7 @@ public interface Disk {
     void deleteRecursively(Path path) throws IOException;
 
     /** Deletes a file that nothing has open, and may free its blocks in the background. */
-    default void deleteGradually(Path path) throws IOException {
-        deleteRecursively(path);
-    }
+    void deleteGradually(Path path) throws IOException;
 
     void syncDirectory(Path directory) throws IOException;
 

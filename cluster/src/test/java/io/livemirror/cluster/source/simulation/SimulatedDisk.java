@@ -143,6 +143,11 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public void deleteGradually(Path path) {
+        deleteRecursively(path);
+    }
+
+    @Override
     public void deleteRecursively(Path path) {
         files.keySet().removeIf(file -> file.startsWith(path));
     }
