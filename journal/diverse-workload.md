@@ -18,7 +18,7 @@ Per change of the mix, with 10 ns per overlapped cache miss:
 The measurements are from `ReplayBenchmark 2 2000000 40` with `-Ddiverse=true -DsourceRate=37000`, on a shared machine,
 divided by its profile. They are far from the floor because a 4 ms batch has only 13 partial updates, each in another
 file: a value costs about eight misses for the objects that locate it, and a batch touches 52 cold columns. One flat
-table of block addresses per file would remove about half of those misses, and has not been tried.
+table of block addresses per file would remove about half of those misses, and was [built later](diverse-workload-cost.md).
 
 Two limits are not about CPU:
 
