@@ -63,6 +63,11 @@ def is_listening(node):
     return True
 
 
+def require_free_port(node):
+    """Raises OSError if another server has the node's sql_port, because `is_listening` would accept that server."""
+    socket.create_server((node["host"], node["sql_port"])).close()
+
+
 def publish_nodes(record_directory, nodes):
     """Writes the file from which the query clients choose their nodes."""
     temporary_path = record_directory / "nodes.tmp"
@@ -79,6 +84,8 @@ class LocalCluster:
             self.run_command("security", "init", "--directory", self.security_directory, "--hosts", "127.0.0.1")
             os.environ["LIVEMIRROR_PASSWORD"] = (self.security_directory / "admin.password").read_text().strip()
         self.nodes = [self.configure_node(node_id) for node_id in node_ids]
+        for node in self.nodes:
+            require_free_port(node)
         self.next_node_id = max(node_ids) + 1
         self.processes = {}
 
