@@ -18,7 +18,9 @@ public final class DeliveryController {
     private static final int RANK_COUNT = 16;
     private static final long ROUND_MICROS = 100_000;
     private static final long CONGESTION_DELAY_MICROS = 15_000;
-    private static final int CONGESTED_ROUND_COUNT = 2;
+    /** Connections share the bandwidth equally, so a slight shortage makes only the busiest ones queue. */
+private static final long MINORITY_TOLERANCE_MICROS = 35_000;
+private static final int CONGESTED_ROUND_COUNT = 2;
     /** A node without a sample for this many rounds is ignored. */
     private static final int MAX_SILENT_ROUND_COUNT = 10;
     /** Lets the base round trip follow a path that has become slower for good. */
@@ -79,7 +81,7 @@ public final class DeliveryController {
 
     private void finishRound(long nowMicros) {
         updateLoad(nowMicros);
-        long delayMicros = computeMajorityDelay();
+        long delayMicros = computeSharedDelay();
         delaysByNode.values().removeIf(delay -> ++delay.silentRoundCount > MAX_SILENT_ROUND_COUNT);
         delaysByNode.values().forEach(delay -> delay.baseRoundTripMicros += BASE_INCREASE_MICROS_PER_ROUND);
         boolean isDraining = delayMicros < previousDelayMicros - CONGESTION_DELAY_MICROS / 3;
@@ -121,13 +123,13 @@ public final class DeliveryController {
         return (int) Math.min(RANK_COUNT, senderCount.get());
     }
 
-    /** Returns the queueing delay that more than half of the nodes have. */
-    private long computeMajorityDelay() {
+    /** Returns the queueing delay that most nodes have, or the excess that two have. */
+    private long computeSharedDelay() {
         long[] delays = delaysByNode.values().stream()
                 .mapToLong(delay -> delay.minRoundTripMicros - delay.baseRoundTripMicros)
                 .sorted()
                 .toArray();
-        return delays.length < 2 ? 0 : delays[(delays.length - 1) / 2];
+        return delays.length < 2 ? 0 : Math.max(delays[(delays.length - 1) / 2], delays[delays.length - 2] - MINORITY_TOLERANCE_MICROS);
     }
 
     private void relayMoreRanks(long nowMicros) {

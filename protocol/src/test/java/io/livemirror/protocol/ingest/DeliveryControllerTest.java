@@ -9,14 +9,14 @@ import org.junit.jupiter.api.Test;
 /** Drives the controller with a fluid model of one network interface that 32 sources share. */
 class DeliveryControllerTest {
     private static final int STEP_MICROS = 10_000;
-    private static final int NODE_COUNT = 6;
+    private static final int MAX_NODE_ID = 6;
 
     private final DeliveryController controller = new DeliveryController();
     private final int[] ranks =
             IntStream.range(0, 32).map(_ -> controller.assignRank()).toArray();
     private long nowMicros;
     private long queueMicros;
-    private long slowNodeDelayMicros;
+    private int slowNodeCount;
 
     @Test
     void failedAttemptsAtDirectDeliveryCauseShortQueues() {
@@ -36,16 +36,25 @@ class DeliveryControllerTest {
     }
 
     @Test
-    void slowNodesAndABurstAreNoCongestion() {
+    void oneSlowNodeAndABurstAreNoCongestion() {
         measureLongestQueue(0.2, 1);
-        slowNodeDelayMicros = 200_000;
+        slowNodeCount = 1;
         queueMicros = 100_000;
 
         measureLongestQueue(0.2, 2);
         assertThat(countRelayedSources()).isZero();
     }
 
-    /** Returns the longest delay in microseconds, if one copy of all sources takes {@code copyShare} of the bandwidth. */
+    @Test
+void longQueuesTowardTwoNodesAreACongestion() {
+    measureLongestQueue(0.2, 1);
+    slowNodeCount = 2;
+
+    measureLongestQueue(0.2, 1);
+    assertThat(countRelayedSources()).isPositive();
+}
+
+/** Returns the longest delay in microseconds, if one copy of all sources takes {@code copyShare} of the bandwidth. */
     private long measureLongestQueue(double copyShare, int durationSeconds) {
         long longestMicros = 0;
         for (long endMicros = nowMicros + durationSeconds * 1_000_000L;
@@ -55,9 +64,9 @@ class DeliveryControllerTest {
             queueMicros = Math.max(0, queueMicros + (long) ((copyCount * copyShare - 1) * STEP_MICROS));
             longestMicros = Math.max(longestMicros, queueMicros);
             controller.recordItem((int) (copyShare * STEP_MICROS));
-            for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+            for (int nodeId = 1; nodeId <= MAX_NODE_ID; nodeId++) {
                 controller.recordRoundTrip(
-                        nodeId, 2_000 + queueMicros + (nodeId <= 2 ? slowNodeDelayMicros : 0), nowMicros);
+                        nodeId, 2_000 + queueMicros + (nodeId <= slowNodeCount ? 200_000 : 0), nowMicros);
             }
         }
         return longestMicros;
