@@ -342,6 +342,10 @@ public final class QueryTask {
      * all waiting dashboards takes, so that the cheapest queries go first under any overload.
      */
     long getDelayNanos(SlotPool pool, long nowNanos) {
+        // Before its code is compiled, a small query takes several levels. It must not then wait for dashboards.
+        if (pool == scheduler.foreground && hasSmallInput && !hasFreshnessLimit) {
+            return TimeUnit.MILLISECONDS.toNanos(DEFAULT_DELAY_MILLIS[0]);
+        }
         long levelCount = runNanos.get() / TimeUnit.MILLISECONDS.toNanos(LEVEL_END_MILLIS[0]);
         return pool == scheduler.foreground && levelCount > 0
                 ? FOREGROUND_DELAY_STEP_NANOS * (Long.SIZE - Long.numberOfLeadingZeros(levelCount))

@@ -19,8 +19,9 @@ public final class DeliveryController {
     private static final long ROUND_MICROS = 100_000;
     private static final long CONGESTION_DELAY_MICROS = 15_000;
     /** Connections share the bandwidth equally, so a slight shortage makes only the busiest ones queue. */
-private static final long MINORITY_TOLERANCE_MICROS = 35_000;
-private static final int CONGESTED_ROUND_COUNT = 2;
+    private static final long MINORITY_TOLERANCE_MICROS = 35_000;
+
+    private static final int CONGESTED_ROUND_COUNT = 2;
     /** A node without a sample for this many rounds is ignored. */
     private static final int MAX_SILENT_ROUND_COUNT = 10;
     /** Lets the base round trip follow a path that has become slower for good. */
@@ -129,7 +130,9 @@ private static final int CONGESTED_ROUND_COUNT = 2;
                 .mapToLong(delay -> delay.minRoundTripMicros - delay.baseRoundTripMicros)
                 .sorted()
                 .toArray();
-        return delays.length < 2 ? 0 : Math.max(delays[(delays.length - 1) / 2], delays[delays.length - 2] - MINORITY_TOLERANCE_MICROS);
+        return delays.length < 2
+                ? 0
+                : Math.max(delays[(delays.length - 1) / 2], delays[delays.length - 2] - MINORITY_TOLERANCE_MICROS);
     }
 
     private void relayMoreRanks(long nowMicros) {

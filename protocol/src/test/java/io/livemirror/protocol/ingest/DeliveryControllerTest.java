@@ -46,15 +46,15 @@ class DeliveryControllerTest {
     }
 
     @Test
-void longQueuesTowardTwoNodesAreACongestion() {
-    measureLongestQueue(0.2, 1);
-    slowNodeCount = 2;
+    void longQueuesTowardTwoNodesAreACongestion() {
+        measureLongestQueue(0.2, 1);
+        slowNodeCount = 2;
 
-    measureLongestQueue(0.2, 1);
-    assertThat(countRelayedSources()).isPositive();
-}
+        measureLongestQueue(0.2, 1);
+        assertThat(countRelayedSources()).isPositive();
+    }
 
-/** Returns the longest delay in microseconds, if one copy of all sources takes {@code copyShare} of the bandwidth. */
+    /** Returns the longest delay in microseconds, if one copy of all sources takes {@code copyShare} of the bandwidth. */
     private long measureLongestQueue(double copyShare, int durationSeconds) {
         long longestMicros = 0;
         for (long endMicros = nowMicros + durationSeconds * 1_000_000L;
