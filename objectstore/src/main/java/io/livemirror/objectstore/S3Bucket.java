@@ -72,8 +72,9 @@ final class S3Bucket implements AutoCloseable {
                 // Every stored format has its own checksums, and some compatible servers reject the SDK's.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .overrideConfiguration(configuration ->
-                        configuration.retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                .overrideConfiguration(configuration -> configuration
+                        .addExecutionInterceptor(new S3RequestCounter())
+                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
                                 // S3 asks for a retry of a conditional write that raced with another one.
                                 .retryOnException(error -> error instanceof S3Exception e && e.statusCode() == CONFLICT)

@@ -9,6 +9,7 @@ import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.objectstore.S3RequestCounter;
 import io.livemirror.session.QueryMetrics;
 import io.livemirror.session.SqlService;
 import io.livemirror.storage.StorageEngine;
@@ -225,6 +226,9 @@ final class NodeMetrics {
                 "Bytes read into the buffer pool, from the page cache or the disk",
                 Tags.empty(),
                 pool.getLoadedBytes());
+        S3RequestCounter.getCountsByMethod()
+                .forEach((method, count) ->
+                        addCounter("s3.requests", "Requests sent to S3", Tags.of("method", method), count));
         addGauge(
                 "storage.memory.limit.bytes",
                 "The storage budget, at which ingest gets backpressure",
