@@ -220,7 +220,7 @@ final class SimulatedDisk implements Disk {
                     source.get(source.position() + offset, content.bytes, (int) position + offset, sectorBytes);
                 }
             }
-            throw new IOException("No space left on device");
+            throw new IOException("Input/output error");
         }
 
         @Override
