@@ -182,7 +182,10 @@ final class Delegation {
         updateDirect();
         int flags = group.computeFlags();
         for (Peer peer : peers) {
-            if (isDirect && !group.isLeader() && needsRelay(peer) && !hasOtherRelayer()) {
+            // The sender has discarded what is saved, so the leader may need entries that were only relayed to this
+            // member.
+            boolean mayRelay = isDirect || (peer.nodeId == group.getLeaderId() && group.isDelegated());
+            if (mayRelay && !group.isLeader() && needsRelay(peer) && !hasOtherRelayer()) {
                 relayEntries(peer);
             }
             if (peer.isNoticeDue

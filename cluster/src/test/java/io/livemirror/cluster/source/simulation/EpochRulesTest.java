@@ -174,6 +174,20 @@ class EpochRulesTest {
     }
 
     @Test
+    void leaderGetsASavedItemFromAMemberThatOnlyHadItRelayed() {
+        cluster.network.partition(1, 2);
+        client.blockedNodeIds.addAll(List.of(1, 3));
+        sendTransaction(builder, 1, 1);
+        cluster.waitUntil("the transaction is saved", () -> client.savedSequence == 1);
+        scheduler.runFor(10 * Scheduler.MILLISECOND);
+        cluster.getNode(2).kill();
+        client.blockedNodeIds.clear();
+        scheduler.runFor(3 * Scheduler.SECOND / 2);
+
+        assertThat(getState(1).progress().sequence()).isOne();
+    }
+
+    @Test
     void sealedMembersAcknowledgeNothingMore() {
         // Node 2 and the sender hear nothing of the seal.
         isolateNode(2);
