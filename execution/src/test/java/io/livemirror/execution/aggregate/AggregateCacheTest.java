@@ -1,5 +1,7 @@
 package io.livemirror.execution.aggregate;
 
+import java.util.function.IntFunction;
+import io.livemirror.core.memory.HeapShare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.time.Clock;
@@ -260,6 +262,38 @@ class AggregateCacheTest {
             assertThat(cache.findQuery(aggregate)).isNull();
             context.runPipeline(new CachedScan(aggregate, cache.findQuery(aggregate), sources, context), () -> _ -> {});
             assertThat(cache.getRetainedBytes()).isBetween(1L, limitBytes);
+        }
+    }
+
+    @Test
+    void longConstantsEvictEarlierQueries() {
+        AggregateCache cache = new AggregateCache(1 << 28, createClock(new AtomicLong()));
+        IntFunction<ScanAggregate> aggregates = index -> ScanAggregate.tryCreate(
+                createAggregate(
+                        ExpressionResolver.resolveOperator("<>", ModelTable.CODE, Literal.ofText(index + "x".repeat(1 << 20))),
+                        List.of(), CALLS.subList(0, 1)),
+                EvaluationContext.UTC);
+        for (int index = 0; index < HeapShare.AGGREGATE_CACHE.getBytes() / (4 << 20); index++) {
+            cache.findQuery(aggregates.apply(index));
+            assertThat(cache.findQuery(aggregates.apply(index))).isNotNull();
+        }
+        assertThat(cache.findQuery(aggregates.apply(0))).isNull();
+    }
+
+    @Test
+    void partialThatOutgrowsTheCacheInsideARowGroupIsOutputAndNotKept() {
+        AggregateCache cache = new AggregateCache(200_000, Clock.SYSTEM);
+        ModelTable table = new ModelTable(7);
+        List<PinnedSource> sources = List.of(table.pinSource(1, table.commitChanges(10_000, 0)));
+        Aggregate node = createAggregate(null, List.of(ModelTable.ID.index()), CALLS);
+        ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
+        cache.findQuery(aggregate);
+        AggregateCache.Query query = cache.findQuery(aggregate);
+        for (int run = 0; run < 2; run++) {
+            ThreadedContext context = new ThreadedContext(1 << 30, directory);
+            assertThat(formatRows(Aggregations.tryRunCached(node, aggregate, query, sources, context), node))
+                    .isEqualTo(scanRows(node, sources));
+            assertThat(cache.getRetainedBytes()).isZero();
         }
     }
 
