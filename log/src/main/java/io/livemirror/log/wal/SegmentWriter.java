@@ -24,7 +24,7 @@ final class SegmentWriter {
     private static final int MIN_FREE_SEGMENT_COUNT = 4;
     private static final double PEAK_DECAY_PER_ROTATION = 0.5;
     private static final int LOW_DISK_FREE_SEGMENT_COUNT = 1;
-    private static final long SPACE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Disk disk;
     private final Path directory;
@@ -37,8 +37,7 @@ final class SegmentWriter {
     private Segment current;
     private long releasedGeneration;
     private double peakLiveCount;
-    private long checkedGeneration;
-    private long spaceCheckNanos = System.nanoTime();
+    private volatile boolean isDiskLow;
 
     private volatile boolean isStopping;
 
@@ -74,16 +73,20 @@ final class SegmentWriter {
             }
             writeFrame(frame, current);
         }
-        if (System.nanoTime() - spaceCheckNanos > SPACE_CHECK_INTERVAL_NANOS
-                || releasedGeneration != checkedGeneration) {
-            spaceCheckNanos = System.nanoTime();
-            checkedGeneration = releasedGeneration;
-            shrinkIfDiskIsLow();
+        if (isDiskLow) {
+ deleteUnusedSegments();
         }
         return positions;
     }
 
-    /** Makes a write that waits for disk space fail. Any thread may call it. */
+    /** Any thread may call it. */
+ void setDiskLow(boolean isLow) {
+ if (isDiskLow != isLow) {
+ isDiskLow = isLow;
+}
+}
+
+/** Makes a write that waits for disk space fail. Any thread may call it. */
     void stopWaiting() {
         isStopping = true;
     }
@@ -145,15 +148,13 @@ final class SegmentWriter {
             throw failure;
         }
 
-        LockSupport.parkNanos(SPACE_CHECK_INTERVAL_NANOS);
+        LockSupport.parkNanos(RETRY_DELAY_NANOS);
     }
 
-    /** Deletes the unused files if senders could otherwise wait for their space, in which case no rotation would. */
-    private void shrinkIfDiskIsLow() throws IOException {
+    /** While senders wait for disk space, no rotation would delete these files. */
+    private void deleteUnusedSegments() throws IOException {
         int releasedCount = liveSegments.headMap(releasedGeneration).size();
-        if (releasedCount + freeSegments.size() <= LOW_DISK_FREE_SEGMENT_COUNT
-                || disk.measureSpace(directory)
-                        .hasRoomForChanges((long) segmentBytes * (liveSegments.size() + freeSegments.size()))) {
+        if (releasedCount + freeSegments.size() <= LOW_DISK_FREE_SEGMENT_COUNT) {
             return;
         }
         if (releasedCount > 0) {

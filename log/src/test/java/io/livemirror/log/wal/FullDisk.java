@@ -10,14 +10,14 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
-/** The local disk, with the free space and the number of refused synchronous writes that a test sets. */
+/** The local disk, with the number of refused synchronous writes that a test sets. */
 final class FullDisk {
-    long freeBytes = Long.MAX_VALUE;
+    
     int refusedWriteCount;
 
     Disk createView() {
         return createProxy(Disk.class, (_, method, arguments) -> switch (method.getName()) {
-            case "measureSpace" -> new DiskSpace(1L << 30, () -> freeBytes);
+            
             case "openSynchronousFile" -> wrapFile(Disk.LOCAL.openSynchronousFile((Path) arguments[0]));
             default -> method.invoke(Disk.LOCAL, arguments);
         });

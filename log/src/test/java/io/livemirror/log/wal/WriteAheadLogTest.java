@@ -164,7 +164,7 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
     void deletesReleasedSegmentsAtOnceIfTheDiskIsLow() throws IOException {
         writeEntries(1, 100, 1);
         assertThat(Disk.LOCAL.listFiles(directory)).hasSizeGreaterThan(10);
-        disk.freeBytes = 0;
+        wal.setDiskLow(true);
         wal.release(positions.get(100L));
         wal.flush(this);
         assertThat(Disk.LOCAL.listFiles(directory)).hasSizeLessThan(5);

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.host;
 
+import io.livemirror.log.wal.WriteAheadLog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.IngestListener;
@@ -160,8 +161,12 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     /** Makes senders wait while {@code check}, which must not block, finds no room on the disk for the live log's bytes. */
     public void setDiskSpaceCheck(LongPredicate check) {
-        loop.execute(() -> node.getLog()
-                .setDiskSpaceCheck(() -> check.test(node.getLog().getWal().getLiveBytes())));
+        WriteAheadLog wal = node.getLog().getWal();
+        loop.execute(() -> node.getLog().setDiskSpaceCheck(() -> {
+            boolean hasRoom = check.test(wal.getLiveBytes());
+            wal.setDiskLow(!hasRoom);
+            return hasRoom;
+        }));
     }
 
     public ClusterWatermarks getWatermarks() {
