@@ -1,9 +1,8 @@
 package io.livemirror.execution.aggregate;
 
-import java.util.function.IntFunction;
-import io.livemirror.core.memory.HeapShare;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.EvaluationContext;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -270,8 +270,10 @@ class AggregateCacheTest {
         AggregateCache cache = new AggregateCache(1 << 28, createClock(new AtomicLong()));
         IntFunction<ScanAggregate> aggregates = index -> ScanAggregate.tryCreate(
                 createAggregate(
-                        ExpressionResolver.resolveOperator("<>", ModelTable.CODE, Literal.ofText(index + "x".repeat(1 << 20))),
-                        List.of(), CALLS.subList(0, 1)),
+                        ExpressionResolver.resolveOperator(
+                                "<>", ModelTable.CODE, Literal.ofText(index + "x".repeat(1 << 20))),
+                        List.of(),
+                        CALLS.subList(0, 1)),
                 EvaluationContext.UTC);
         for (int index = 0; index < HeapShare.AGGREGATE_CACHE.getBytes() / (4 << 20); index++) {
             cache.findQuery(aggregates.apply(index));

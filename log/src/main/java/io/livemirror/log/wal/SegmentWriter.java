@@ -74,19 +74,19 @@ final class SegmentWriter {
             writeFrame(frame, current);
         }
         if (isDiskLow) {
- deleteUnusedSegments();
+            deleteUnusedSegments();
         }
         return positions;
     }
 
     /** Any thread may call it. */
- void setDiskLow(boolean isLow) {
- if (isDiskLow != isLow) {
- isDiskLow = isLow;
-}
-}
+    void setDiskLow(boolean isLow) {
+        if (isDiskLow != isLow) {
+            isDiskLow = isLow;
+        }
+    }
 
-/** Makes a write that waits for disk space fail. Any thread may call it. */
+    /** Makes a write that waits for disk space fail. Any thread may call it. */
     void stopWaiting() {
         isStopping = true;
     }

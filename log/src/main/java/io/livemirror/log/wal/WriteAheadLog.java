@@ -178,11 +178,11 @@ public final class WriteAheadLog implements Closeable {
     }
 
     /** While {@code isLow}, each write also deletes the files that are kept for reuse. */
- public void setDiskLow(boolean isLow) {
- writer.setDiskLow(isLow);
-}
+    public void setDiskLow(boolean isLow) {
+        writer.setDiskLow(isLow);
+    }
 
-/** Makes a write that waits for disk space fail, so that the executors can stop. Any thread may call it. */
+    /** Makes a write that waits for disk space fail, so that the executors can stop. Any thread may call it. */
     public void stopWaitingForSpace() {
         writer.stopWaiting();
     }

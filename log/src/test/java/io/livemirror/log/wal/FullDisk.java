@@ -2,7 +2,6 @@ package io.livemirror.log.wal;
 
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
-import io.livemirror.core.io.DiskSpace;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -12,12 +11,11 @@ import java.nio.file.Path;
 
 /** The local disk, with the number of refused synchronous writes that a test sets. */
 final class FullDisk {
-    
+
     int refusedWriteCount;
 
     Disk createView() {
         return createProxy(Disk.class, (_, method, arguments) -> switch (method.getName()) {
-            
             case "openSynchronousFile" -> wrapFile(Disk.LOCAL.openSynchronousFile((Path) arguments[0]));
             default -> method.invoke(Disk.LOCAL, arguments);
         });

@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.log.wal.WriteAheadLog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.IngestListener;
@@ -19,6 +18,7 @@ import io.livemirror.core.time.Clock;
 import io.livemirror.log.loop.BatchingPool;
 import io.livemirror.log.loop.EventLoop;
 import io.livemirror.log.wal.WalEnvironment;
+import io.livemirror.log.wal.WriteAheadLog;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;

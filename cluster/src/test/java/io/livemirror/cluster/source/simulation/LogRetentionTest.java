@@ -109,6 +109,18 @@ class LogRetentionTest {
     }
 
     @Test
+    void writeThatAFullDiskHasTornIsRepeated() {
+        SimulatedSender sender = cluster.addSender();
+        cluster.waitUntil("the source has a leader", cluster::isSettled);
+        SimulatedNode leader = cluster.findLeader(sender.sourceId);
+        leader.disk.failNextWrite("No space left on device");
+
+        cluster.waitUntil("the source saves", () -> sender.savedSequence > 200);
+        assertThat(leader.process).isNotNull();
+        cluster.checkConvergence();
+    }
+
+    @Test
     void failedWriteStopsOnlyThatNode() {
         SimulatedSender sender = cluster.addSender();
         cluster.waitUntil("the source has a leader", cluster::isSettled);

@@ -23,6 +23,7 @@ final class SimulatedDisk implements Disk {
     private final SortedMap<Path, Content> files = new TreeMap<>();
     private final SortedMap<Path, Content> durableFiles = new TreeMap<>();
     private boolean failsNextWrite;
+    private String writeErrorMessage = "";
     private boolean failsNextSync;
     private long transferQueryCount;
 
@@ -51,7 +52,12 @@ final class SimulatedDisk implements Disk {
 
     /** Tears the next synchronous write and reports an error for it. */
     void failNextWrite() {
+        failNextWrite("Input/output error");
+    }
+
+    void failNextWrite(String errorMessage) {
         failsNextWrite = true;
+        writeErrorMessage = errorMessage;
     }
 
     /** Reports an error for the next synchronous write, and leaves its data readable but not durable. */
@@ -220,7 +226,7 @@ final class SimulatedDisk implements Disk {
                     source.get(source.position() + offset, content.bytes, (int) position + offset, sectorBytes);
                 }
             }
-            throw new IOException("Input/output error");
+            throw new IOException(writeErrorMessage);
         }
 
         @Override
