@@ -99,3 +99,44 @@ partial aggregates expire. Cacheable queries now have their own queues.
 
 Limiting the background pool to the idle cores even for a single scan gave an analyst p99 of 80 and 199 ms in two runs, against 85 and
 78 ms in 0.2.0, and no better lag. A pool below its guarantee therefore keeps all its slots.
+
+## Why the 30-minute stress failed
+
+Two runs on `1g` nodes had exhausted the heap. Waiting for the next failure was too slow, so a debugging build forced a
+collection several times a second, subtracted the reserved bytes from the live ones, and dumped the heap when over 110 MiB
+remained. Neither failure was reproduced, so these are the causes that the dumps show, on a heap of 384 MiB:
+
+| Unreserved heap | Size in a dump | Change |
+| --- | --- | --- |
+| An aggregation of 60 keys doubled all its arrays in one batch, and was reserved afterwards | 103 MiB | One table gets a sixth of its query's memory |
+| 2,048 groups of about 1,000 aggregates, as tables and as output batches | 146 MiB | Wide batches have at most 131,072 values |
+| Constants in the keys of the aggregate cache, which counted 1,024 queries | 27 MiB | Bounded by bytes |
+| Decoding arrays of 35 threads, most of which validate large batches | 16 MiB | Released after each batch |
+| Decoded fragment headers | 7 MiB | Bounded by bytes |
+
+About 120 further statements, run one at a time with the same build, found single ones that stopped a node or took over
+300 MiB: `jsonb_pretty`, JSON paths with `**`, `regexp_match` with 90 groups, calls with 30,000 arguments, and a cached
+`max` of long values. An `OutOfMemoryError` on a session's thread reached the handler that stops the node. The generator now has most of these kinds.
+
+With the changes, seed 1 passed 30 minutes on 4 shared cores, in one run: 3,958 statements answered, 4,430 refused with `53200`,
+1,848 at their timeout of 5 s, and a peak of 874 MiB. The collector still stalled allocations, the log thread's too, hundreds of times.
+For two minutes a node logged that a `.deletions` object was missing, which is not explained. A run of the debugging build failed because one source fell 57 s behind.
+
+## Overload on a small disk
+
+`bench --scenario soak --rate 900000 --rows 3000000 --sources 12 --memory 2g --warm-up 10s --duration 140s`, with three nodes
+on 3 shared cores, and with their disks and the object store on one tmpfs of 3 GiB. One run each:
+
+| Senders wait below | Result |
+| --- | --- |
+| 3 units, or 96 MiB (at 1 M changes/s) | The disk was full 2 s after they stopped, and a node stopped on its log write. |
+| 3 units plus three times the live log | The nodes took 341,000 changes/s and kept running. They caught up about 250 s after the load's scheduled end, with no wrong answer in 5,208. |
+
+That rule was wrong for S3, whose cache fills the disk by design, and applies only to a directory store.
+
+## Not solved
+
+- Each truncation in a transaction keeps a write buffer of 7 KB on the heap and copies the list of epochs. A transaction of
+  300,000 did not finish in two minutes. Dropping the buffers above the floor of an epoch of the same timestamp lost rows in the
+  model test, probably because the end of a load also starts an epoch, with the old floor.
+- The leases of a gateway that has lost power stay until it is drained or the disk is short. An expiry would let a timer decide which data survives.
