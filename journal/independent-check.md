@@ -103,7 +103,7 @@ that. An aborted run always fails `check_exactly_once`, because it has no final 
 | 9 | With S3, a follower adopted a file that was announced just before a power loss, and that the next uploader deleted as garbage. Its lazy cache had only a part of it. Queries failed with `58030`, and once it led, so did every checkpoint. At least 3 of 52 sources were affected. No data was lost, and a restart ended it. | Fixed in 4b08914. Run 13 did not have it. |
 | 10 | A `REPEATABLE READ` transaction began 8 s after node 2's partition had healed, and failed with `40001` when node 3 was cut off. Node 2 had never taken its pin, probably because a replica that is catching up passes the timestamp between two attempts. | Documented as an assumption. `check_errors` still reports it. |
 | 11 | At 3.5 million changes a second, results were not fresh 180 s after all nodes had restarted and the modelled sources had resumed. The lag reached at least 42 s. By the applied count, about 14 s remained. | Open. The documents promise no recovery time. The 9 later faults did not run at that rate. |
-| 12 | During a repair, 5 of 159 `XX001` errors said "an object was corrupt at this snapshot; reload the table". They name no object, and no reload was needed. | Open |
+| 12 | During a repair, 5 of 159 `XX001` errors said "an object was corrupt at this snapshot; reload the table". They name no object, and no reload was needed. | Since fixed. All 267 such errors of run 31 named the object. |
 
 Run 15 also reported 9 decreasing snapshots. With two modelled sources, excluding the first and selecting the second
 looked like the same sources to the checker, although only one of them includes the background load. The 3 reports that
@@ -119,10 +119,6 @@ the lag check (p99 193 ms) and the coverage check, which needs the omitted `alte
 On three machines, service resumed 10 to 49 s after the start of each single-node fault, including the fault's own 6 to
 32 s. After the power loss of all nodes it took 69 and 113 s, including the checker's export. A peer's cache repaired
 corrupt S3 objects at one per 10 s, while the other replica answered.
-
-## Not covered
-
-PostgreSQL sources, TLS, more than three machines, and corruption at 3.5 million changes a second.
 
 ## Review of replaced tests
 
@@ -162,7 +158,7 @@ Runs 19 and 20 shared their cores with the cluster of the next section, and so d
 | 19 | 0918046 | 10,000 | 2 | 7,675 | 87 ms | Aborted: finding 13 |
 | 20 | 0918046 | 3,000 | 1 | 5,871 | 207 ms | Aborted: finding 18 |
 | 21 | Before the fix of finding 14 | 3,000 | All 22 | 43,918 | 378 ms | Failed the lag check, and `check_errors` with 6 statement timeouts. Five of those queries had a `min_snapshot_timestamp`, while their source was loading or stopped. |
-| 22 | 78ddce6 | 3,000 | All 22 | 43,882 | 67 ms | Failed the lag check, and `check_errors` with 2 errors of finding 12, which is still open. |
+| 22 | 78ddce6 | 3,000 | All 22 | 43,882 | 67 ms | Failed the lag check, and `check_errors` with 2 errors of finding 12. |
 
 No run had a wrong row, a stale answer or a decreasing snapshot. Runs 21 and 22 lost and repeated no transaction. All 17
 falsifications of run 22 were detected.
@@ -200,7 +196,7 @@ and a future timestamp after a valid transaction.
 | 14 | After an older copy of an S3 store was put back, the nodes repaired the newer manifest from their caches, but not its evicted files. Garbage collection then deleted the copy's intact checkpoint, and `recover --from-checkpoint` found nothing to do. By reading, the repaired manifest would also have been paired with the older checkpoint's log position. The existing test had emptied the caches. | Fixed |
 | 15 | `ingest` failed on a redelivered transaction whose table had since been dropped. | Fixed, also for renamed and replaced tables |
 | 16 | `recover` told the operator to send a PostgreSQL source again from a sequence. The manual's `RESUME` does nothing to a source that is not paused. | The message and the manual name `RELOAD`. |
-| 17 | After a recovery from sequence 10,840 back to 6,654, a node that had kept running still showed `saved_sequence` 10,840. A sender that trusts it gets a gap error with the right sequence. | Open. The manual says to use the command's sequence. |
+| 17 | After a recovery from sequence 10,840 back to 6,654, a node that had kept running still showed `saved_sequence` 10,840. A sender that trusts it gets a gap error with the right sequence. | Since fixed; see `OperatorRecoveryTest.survivingGatewayShowsTheLowerSequenceAfterALoss`. |
 | 18 | With an unreadable file and `--memory 1g`, the sender waited after 50 s, which made the source's other tables stale. The manual promised a tenth of `log_budget`. By reading, the bound on entries comes first. | The manual is corrected. The check is unchanged. |
 
 ### Review of replaced tests
@@ -218,3 +214,79 @@ and a future timestamp after a valid transaction.
 | `ObjectRecoveryTest` idles for 130 s before its fault | Accepted. No bound after the fault depends on it. |
 | `SimulatedOperator` excuses a loss in a source without a sender | Accepted. The command must still have announced it. |
 | Half of the seeds restart their senders a tenth as often | Accepted. The others keep the rate, and all have new sender faults. |
+
+## S3, TLS and PostgreSQL sources
+
+A fourth model, which wrote none of the product and none of the fixes below, added these to the tool, with a slow disk and
+the manual's procedures. Each run had SeaweedFS as S3, TLS, and an exact model of two pushed and two PostgreSQL sources.
+The 32 cores had a load average of 50 to 220, and every run failed the healthy lag limit.
+
+### Runs
+
+| Run | Commit | `--memory` | Changes/s | Faults | Answers compared | p99 lag: healthy; slow disk | Other violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 23 | 5fdcb350 | 1536m | 12,000 | All 25 | 57,525 | 694; 3,367 ms | Coverage: the tool left cached copies, so no query read a corrupt block. |
+| 24 | 66596d9, then 5fdcb350 | 1g | 4,000 | The upgrade and 7 procedures | 31,147 | 569 ms | 12 documented `XX001` errors while a copy was put back. The checker now allows them. |
+| 25 | 3f7dfccf | 1g | 4,000 | 3 | 10,125 | 118 ms | None |
+| 26 | 6b3edc9c | 1g | 4,000 | 4, aborted | 20,390 | 98; 59 ms | Finding 18 again, after about 25 s |
+| 27 | 6b3edc9c | 3g | 208,000 | 6 | 33,198 | 424; 1,160 ms | None |
+| 28 | fd164af4 | 3g | 311,000 | 6 | 22,798 | 105; 5,410 ms | Finding 25 |
+| 29 | 94065e1b | 4g | 304,000 | Slow disk | Not noted | 813; 1,649 ms | Not noted |
+| 30 | 94065e1b | 1g | 16,000 | 3, with 4 million rows and a 64 MiB S3 cache | 7,088 | 824 ms | Finding 26 |
+| 31 | b611e16b | 2g | 4,000 | 7, with both corruptions | 15,458 | 150 ms | None |
+| 32 | 66596d9, then b611e16b | 1g | 4,000 | As in run 24 | 32,888 | 161 ms | None |
+| 33 | 4175f769 | 3g | 304,000 | Slow disk | 11,616 | 291; 541 ms | Coverage, with one fault and small tables. One `min_snapshot_timestamp` timed out during the initial load. |
+| 34 | 4175f769 | 1g | 16,000 | 3, with the sizes of run 30 | 13,046 | 106 ms | None |
+
+No run had a wrong, lost or repeated row, a stale answer or a decreasing snapshot. All 18 falsifications of runs 31 and 32
+were detected.
+
+Separately, 1,717 random queries on 850,000 rows of six sources equalled PostgreSQL 18's answers, and none differed. They
+included 751 plans with an exchange, and cached aggregates under changes. 33 scenarios of DDL, partitions and types, and 45
+oversized statements, gave findings 22 and 23. The model read the log, the buffer pool, the manifests, the aggregate cache and the
+exchange without finding a defect, although finding 25 was in that code. It did not read all changes since 66596d9.
+
+### Findings
+
+The model repeated its reproduction after each fix that is marked as verified.
+
+| | Finding | Resolution |
+| --- | --- | --- |
+| 19 | After a recovery that lost transactions, a finished source refused the resend, and a row was missing without an error. | Fixed in f1b1bc44; verified |
+| 20 | When a PostgreSQL source replaced a column, a pushed source lost its values in the same table. | Fixed in c9793b2c; verified |
+| 21 | A damaged object under `postgres/` stopped its source, and `RELOAD` did not help. | Fixed in c9793b2c; verified |
+| 22 | A large JSON path result, or 22 nested views, ended a node. A long `numeric[]` literal ignored `statement_timeout`. | Fixed by fd164af4; verified |
+| 23 | A `regclass` value kept a table's old name. A stored generated column differs from the source's once its function is replaced. | The first is fixed and verified. The second is open, and listed as an assumption. |
+| 24 | With S3, a node's cache kept the object from which a URL's key is derived. If that object is damaged, the source stops with an error that blames `secret.key`. | The first is fixed and verified. The second is open; `ALTER SOURCE ... CONNECTION` repairs it. |
+| 25 | A leader whose log writes took 400 ms fell behind without bound and kept its role. The lag reached 11 s. | Fixed in 44ed5e68. The p99 fell from 5,410 to 541 ms (runs 28 and 33). The 50 ms limit needs idle cores. |
+| 26 | After one node was killed, one source acknowledged nothing for 32 s, and 15 queries failed with `55000`. Its leader did not apply the last acknowledged transaction until then. | The cause is unconfirmed, and run 34 did not reproduce it. b511397e fixes a defect that fits: no member relayed a saved item to the leader. Its test fails without the fix. A replay that waited for S3 would also fit. |
+
+### Review of replaced tests
+
+Two relaxations of `RandomMigrationTest`'s checker had not been reviewed.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| c91c4c93 | It waits for a new table without rows. | Less strict, but accepted. No wrong or missing row can pass, and the table must still appear. It allows 2 minutes where the manual says 0.5 s, and would excuse an empty table that vanished for a while. |
+| 756ef8c8, 3b1208a0 | Once a table was unlogged on any shard, an empty answer passed for every shard. | Weaker. Since b611e16b it applies only to that shard, and seeds 0 to 99 pass. |
+
+The model also reviewed the replaced or deleted assertions, and the benchmark's changes, from 5fdcb350 to 744121ce. Those
+not listed follow a changed interface or add cases.
+
+| Change | Verdict |
+| --- | --- |
+| `PrefetchTest.putsTheRowsThatItFindsInTheHashTable` is gone with its design. | Weaker. No test now shows that replay uses the prefetched rows, which affects only speed. |
+| `ResourceLimitTest`'s 200 long constants became `AggregateCacheTest.longConstantsEvictEarlierQueries`. | Narrower. It proves the eviction, but no longer that a node survives. |
+| `DeliveryControllerTest` expects relays with two slow nodes, where it expected none. | A changed rule. One slow node must still cause none. |
+| `MembershipTest` reconnects its sender until the log is full; `TableStructureTest` holds the horizon with an idle source. | As strict. Only the preconditions changed. |
+| `SimulatedDisk` fails a write with an I/O error instead of a full disk. | As strict. A full disk is now retried, and has its own test. |
+| `PostgresSourceDefinitionTest` became `SourceConnectorTest`. | As strict. All four cases remain, and it inspects the stored secrets instead of a mock's calls. |
+| The tests of `SlotThrottle` and `HeapPages` | Accepted. They test the new designs. |
+| `SourceFailureTest` ends the session after a synchronous commit; `CheckpointTest` checks the error's advice. | Stricter |
+| `bench --analyst-rate` | The default and the pass criteria are unchanged. A lower rate passes the same criteria with less load, so a figure must name it. |
+| The holdout suite was replaced, and the old one is `--extra`. | Accepted, but the two suites' figures are not comparable. |
+
+## Not covered
+
+More than three machines, and corruption at 3.5 million changes a second. Runs 23 to 34 used one machine, and at most
+311,000 changes a second.
