@@ -74,3 +74,17 @@ were added. The refusals that matter most are JSON paths, `jsonb_to_record`, `TA
 
 The tables are small, so their rows are in write buffers. Data files, spilling and the binary protocol have their own
 tests.
+
+## After the operator rewrites
+
+These ran around the changes of [large-groupings.md](large-groupings.md). None gave different rows.
+
+| Run | Result |
+| --- | --- |
+| Seeds 300,000 to 399,999, before | 3 differences. `(a[1])[2]` was read as `a[1][2]`, and twice `LEAST` reported the other of two errors. |
+| The same seeds, after | None |
+| Seeds 400,000 to 459,999, midway | One, **not fixed** (seed 434,542): `split_part` of `citext` evaluates a failing index although its separator is null, where PostgreSQL returns null. |
+| sql-logic-test outside `index`, every 10th query, after | 362,115 with the same rows, 10 with the same error |
+| A sample of files that includes `index`, every 5th query, after | 62,913 with the same rows, 447 with the same error, 1 unsupported |
+
+A run of every 20th query of all `index` files was stopped after 27 minutes, without a result.
