@@ -32,6 +32,7 @@ class S3BucketTest {
                     }
                 });
         server.start();
+        long previousPutCount = S3RequestCounter.getCountsByMethod().getOrDefault("PUT", 0L);
         URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
         try (S3Bucket bucket = new S3Bucket(
                 new S3Settings("mirror", "", "us-east-1", endpoint, "test", "secret", 0), Duration.ofSeconds(2))) {
@@ -40,6 +41,7 @@ class S3BucketTest {
             server.stop(0);
         }
         assertThat(receivedBytes).hasValueGreaterThanOrEqualTo(OBJECT_BYTES);
+        assertThat(S3RequestCounter.getCountsByMethod().get("PUT")).isGreaterThanOrEqualTo(previousPutCount + 2);
     }
 
     /** The default credential chain loads this class by name. */
