@@ -42,3 +42,19 @@ C2 used 0.7 to 1.0 cores during the measurement, and before that lag was hundred
 - **Dashboards that group by text run as a stage.** Their plans have an exchange, but the gateway finishes them without it.
 - **The log stalls more because deletions or uploads come in larger bursts.** In a block trace of both versions, the largest 50 ms
   had 14 MiB of uploads in each, and 29 and 27 MiB of discards.
+
+## Result
+
+`bench --rate 3500000 --rows 50000000 --warm-up 25s --duration 20s` on 32 cores. Each row is one run of 66596d9 / one of the newer
+commit, on a machine of its own.
+
+| Newer commit | Lag p99 (ms) | CPU s per million | Dashboard p50 (ms) | Analyst p50 (ms) | Analyst p99 (ms) |
+| --- | --- | --- | --- | --- | --- |
+| 4530d612 | 15.9 / 18.3 | 3.45 / 3.62 | 8.0 / 8.9 | 38 / 47 | 78 / 199 |
+| d972f6f3 | 17.9 / 22.7 | 3.35 / 3.79 | 7.9 / 9.3 | 40 / 51 | 130 / 119 |
+
+**The gap is smaller, but not closed.** In the second row, queries used 3.60 cores against 2.95, replay 4.37 against 3.86, and storage jobs
+1.24 against 0.73. The log's stalls came from [deleting its segments](paced-deletion.md#surplus-log-segments).
+
+With 200 sources, 4530d612 failed with a lag of 34 / 106 ms on 20.3 of 24 cores. Four times as many batches took replay to 7.0 cores,
+and the log threads and the ingest threads to 2.1 each.

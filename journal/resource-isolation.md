@@ -140,3 +140,18 @@ That rule was wrong for S3, whose cache fills the disk by design, and applies on
   300,000 did not finish in two minutes. Dropping the buffers above the floor of an epoch of the same timestamp lost rows in the
   model test, probably because the end of a load also starts an epoch, with the old floor.
 - The leases of a gateway that has lost power stay until it is drained or the disk is short. An expiry would let a timer decide which data survives.
+
+At d972f6f3, on a third machine. Its first three runs fell in a slower period, in which the generator needed 3.0 to 3.2 cores instead of 2.7.
+
+| Scenario | Lag p50 / p99 (ms) | Dashboard p99 (ms) | Added scans per second | Node cores | Longest safepoint (ms) |
+| --- | --- | --- | --- | --- | --- |
+| 600 cursors | 11.8 / 155 | 87 refusals | | 17.7 | 309 |
+| `dashboard-overload` | 13.6 / 71; probes answered in 22 | 29 refusals, no error | 50.6 | 21.0 | 21 |
+| 600 scans | 12.0 / 83 | 58 refusals | 16.8 | 19.6 | 26 |
+| 60 scans | 10.0 / 24 | 33 | 18.6 | 18.8 | 13 |
+| `default` | 9.7 / 23 | 23 | | 13.3 | 12 |
+
+**Only 60 scans meet the lag limit**, although throughput no longer collapses with 600. Log stalls were at most 1%, so they no longer explain
+the misses. With the cursors, safepoints took 1.2 s in all, against 0.08 s without. On a saturated node nearly all of a long one was the
+wait for a thread to reach it, so threads at nice 10 are the suspect. Probes also took 270 and 510 ms at p99 in the last 10 s of two
+cursor runs, which is not explained.
