@@ -44,7 +44,7 @@ one counter per row group.
 
 ## On 32 cores
 
-No run passed. These had `--memory 30g`, 50 million rows and Zen 3 processors, and lasted 50 to 85 s with their warm-up.
+The first runs all failed. They had `--memory 30g`, 50 million rows and Zen 3 processors, and lasted 50 to 85 s with their warm-up.
 
 | Code | Rate | Result |
 | --- | --- | --- |
@@ -54,6 +54,17 @@ No run passed. These had `--memory 30g`, 50 million rows and Zen 3 processors, a
 
 At 1.2 M/s the nodes used 17.6 cores: queries 5.9, replay 5.9, receiving and validating batches 1.5, flushes and rewrites 1.3, the log 1.6 and the
 garbage collector 0.4. Of replay, omitted values took 1.7, finding rows 1.4 and appending 1.1.
+
+Three runs of `afdb1246` followed on such a machine: `bench --workload diverse --rate RATE --memory 38g --duration 25s`.
+
+| Rate | Lag p99 | Analyst p99 | Cores of 24 | Bytes written per change | Result |
+| --- | --- | --- | --- | --- | --- |
+| 700,000 | 24 ms | 219 ms | 12.7 | 344 | Passed |
+| 1,000,000 | 1,073, 169 and 77 ms by interval | | | | Failed, and timed out before the answer check. The host withheld 1.6 cores on average. |
+| 1,100,000 | 608 ms | 618 ms | 14.6 | 429 | Failed, with 15% of the time in slow log writes and no wrong answer |
+
+The last run wrote as much per change as before. Its 25 s probably include the first burst of rewrites, so the saving of the merge cap
+is shown only by `ReplayBenchmark`.
 
 ## Not built, or not kept
 
