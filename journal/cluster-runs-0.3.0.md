@@ -1,6 +1,6 @@
 # Cluster runs and long tests of release 0.3.0
 
-The six-node rows of `docs/benchmarks-cluster.md` are from dcee52ac, the 24-node row from 79f11502, and the 96-node row from 34174c16.
+`lag-spikes.md` has the builds of the six-node rows of `docs/benchmarks-cluster.md`. The 24-node row is from 79f11502, and the 96-node row from 34174c16.
 
 ## Earlier runs on six 8-core nodes
 

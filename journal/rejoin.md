@@ -29,7 +29,7 @@ With these, the largest lag of a busy rolling restart fell from 890 to 194 ms.
 - **Class loading is not the cause.** The first leadership of a restarted node loads about 25 classes, so an AOT cache
   would save little there. We did not build one.
 - **A smaller initial heap** (`-Xms1g`) started the JVM about 3 s sooner, because ZGC commits shared memory on one thread.
-  We did not keep it: the heap is moved into huge pages once, which needs it committed.
+  We did not keep it then, because the move into huge pages needed a committed heap. `lag-spikes.md` has the later solution.
 
 ## Where it stands
 
