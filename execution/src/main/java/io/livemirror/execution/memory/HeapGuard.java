@@ -33,7 +33,8 @@ public final class HeapGuard {
     private final LongSupplier usedBytesReader;
     private final Runnable fullCollection;
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
-    private volatile long usedBytes;
+    private final AtomicLong lowestUsedBytes = new AtomicLong();
+private volatile long usedBytes;
     private long collectionEndNanos = System.nanoTime();
     private long liveBytes;
 
@@ -68,15 +69,18 @@ public final class HeapGuard {
         long dueNanos = nextSampleNanos.get();
         if (nowNanos - dueNanos >= 0 && nextSampleNanos.compareAndSet(dueNanos, nowNanos + SAMPLE_INTERVAL_NANOS)) {
             usedBytes = usedBytesReader.getAsLong();
-        }
-        return usedBytes;
+lowestUsedBytes.accumulateAndGet(usedBytes, Math::min);
+}
+return usedBytes;
     }
 
     /** The threads that wait together share one collection. */
     private synchronized void checkLiveBytes(long waitStartNanos, long byteCount) {
         if (collectionEndNanos - waitStartNanos <= 0) {
-            fullCollection.run();
-            liveBytes = usedBytesReader.getAsLong();
+            // Other threads resume as soon as there is room, and can fill it with garbage before this one runs again.
+lowestUsedBytes.set(Long.MAX_VALUE);
+fullCollection.run();
+liveBytes = Math.min(lowestUsedBytes.get(), usedBytesReader.getAsLong());
             collectionEndNanos = System.nanoTime();
         }
         if (liveBytes + byteCount > MAX_LIVE_FRACTION * heapBytes) {
