@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.TestReplica;
 import io.livemirror.storage.fixture.TestSchemas;
+import io.livemirror.storage.snapshot.Pin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +87,22 @@ class GarbageCollectionTest extends ReplicaPairTest {
         assertThat(pair.follower.getStatistics(TABLE_ID).rowGroupCount()).isZero();
         assertThat(pair.uploader.getStatistics(TABLE_ID).indexRunBytes()).isLessThan(100);
         assertThat(pair.objectStore.listKeys(".flush")).isEmpty();
+    }
+
+    @Test
+    void truncationsOfOneTransactionShareWriteBuffers() {
+        long timestamp = pair.commitChanges(() -> IntStream.range(0, 5000).forEach(index -> {
+            source.truncateTable(TABLE_ID);
+            source.insertRow(TABLE_ID, ReplicaPair.createRow(index % 3, "row " + index));
+        }));
+
+        try (Pin pin = (Pin) pair.pinSnapshot(pair.follower, timestamp)) {
+            assertThat(pin.findTable(TABLE_ID).epochs()).hasSizeLessThan(25);
+            pair.assertSnapshot(pin);
+        }
+        pair.commitCheckpoint();
+        pair.follower.restartStore();
+        pair.assertSnapshot(pair.insertKeys(IntStream.range(3, 10)));
     }
 
     @Test

@@ -34,7 +34,7 @@ public final class HeapGuard {
     private final Runnable fullCollection;
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final AtomicLong lowestUsedBytes = new AtomicLong();
-private volatile long usedBytes;
+    private volatile long usedBytes;
     private long collectionEndNanos = System.nanoTime();
     private long liveBytes;
 
@@ -69,18 +69,18 @@ private volatile long usedBytes;
         long dueNanos = nextSampleNanos.get();
         if (nowNanos - dueNanos >= 0 && nextSampleNanos.compareAndSet(dueNanos, nowNanos + SAMPLE_INTERVAL_NANOS)) {
             usedBytes = usedBytesReader.getAsLong();
-lowestUsedBytes.accumulateAndGet(usedBytes, Math::min);
-}
-return usedBytes;
+            lowestUsedBytes.accumulateAndGet(usedBytes, Math::min);
+        }
+        return usedBytes;
     }
 
     /** The threads that wait together share one collection. */
     private synchronized void checkLiveBytes(long waitStartNanos, long byteCount) {
         if (collectionEndNanos - waitStartNanos <= 0) {
             // Other threads resume as soon as there is room, and can fill it with garbage before this one runs again.
-lowestUsedBytes.set(Long.MAX_VALUE);
-fullCollection.run();
-liveBytes = Math.min(lowestUsedBytes.get(), usedBytesReader.getAsLong());
+            lowestUsedBytes.set(Long.MAX_VALUE);
+            fullCollection.run();
+            liveBytes = Math.min(lowestUsedBytes.get(), usedBytesReader.getAsLong());
             collectionEndNanos = System.nanoTime();
         }
         if (liveBytes + byteCount > MAX_LIVE_FRACTION * heapBytes) {

@@ -1,11 +1,11 @@
 package io.livemirror.execution.memory;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class HeapGuardTest {
@@ -18,18 +18,18 @@ class HeapGuardTest {
     }
 
     @Test
-void continuesIfOtherThreadsFillTheFreedHeapAgain() {
-    AtomicReference<HeapGuard> guard = new AtomicReference<>();
-    guard.set(new HeapGuard(1000, usedBytes::get, () -> {
-        if (usedBytes.getAndSet(300) == 900) {
-            guard.get().waitForFreeHeap(0);
-            usedBytes.set(850);
-        }
-    }));
-    assertThatCode(() -> guard.get().waitForFreeHeap(0)).doesNotThrowAnyException();
-}
+    void continuesIfOtherThreadsFillTheFreedHeapAgain() {
+        AtomicReference<HeapGuard> guard = new AtomicReference<>();
+        guard.set(new HeapGuard(1000, usedBytes::get, () -> {
+            if (usedBytes.getAndSet(300) == 900) {
+                guard.get().waitForFreeHeap(0);
+                usedBytes.set(850);
+            }
+        }));
+        assertThatCode(() -> guard.get().waitForFreeHeap(0)).doesNotThrowAnyException();
+    }
 
-@Test
+    @Test
     void failsIfTheHeapStaysFull() {
         assertThatThrownBy(() -> new HeapGuard(1000, usedBytes::get, () -> {}).waitForFreeHeap(0))
                 .hasMessageContaining("reserved for replay");

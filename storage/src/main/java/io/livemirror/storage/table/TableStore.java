@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** One table of one source. The replay thread changes it, and publishes each change of structure as a new version. */
 public final class TableStore {
 
+    /** Repeated truncations at one timestamp raise the floor once per this many row ids. */
+    private static final int FLOOR_STEP_ROW_COUNT = 256;
+
     private final SourceContext context;
     /** The size of the files of all tables of the source. */
     private final AtomicLong sourceFileBytes;
@@ -314,10 +317,30 @@ public final class TableStore {
     }
 
     void truncateRows(long timestamp, boolean loading) {
-        sealBuffer();
+        long floorRowId = getCurrentEpoch().floorRowId();
+        // A floor ends the write buffer, which costs kilobytes of heap. All replicas must decide alike, so only the log
+        // does.
+        if (getCurrentEpoch().timestamp() == timestamp
+                && timeline.findEndRowId(timestamp - 1) <= floorRowId
+                && floorRowId / FLOOR_STEP_ROW_COUNT == getNextRowId() / FLOOR_STEP_ROW_COUNT) {
+            deleteRowsFrom(floorRowId, timestamp);
+        } else {
+            sealBuffer();
+            floorRowId = getNextRowId();
+        }
         recentKeys.close();
-        appendEpoch(new TableEpoch(timestamp, getNextRowId(), loading, false));
+        appendEpoch(new TableEpoch(timestamp, floorRowId, loading, false));
         context.snapshots().endCorruption(id);
+    }
+
+    private void deleteRowsFrom(long firstRowId, long timestamp) {
+        for (long rowId = firstRowId; rowId < getNextRowId(); rowId++) {
+            RowGroup group = version.groups().findGroup(rowId);
+            int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
+            if (group != null && rowIndex >= 0 && group.isLive(rowIndex)) {
+                tracker.deleteRow(group, rowIndex, rowId, timestamp);
+            }
+        }
     }
 
     /** Returns whether a read has found the file of {@code group} corrupt or missing. */
@@ -364,6 +387,10 @@ public final class TableStore {
 
     private void appendEpoch(TableEpoch epoch) {
         List<TableEpoch> epochs = new ArrayList<>(version.epochs());
+        TableEpoch last = epochs.getLast();
+        if (last.timestamp() == epoch.timestamp() && last.floorRowId() == epoch.floorRowId()) {
+            epochs.removeLast();
+        }
         epochs.add(epoch);
         setEpochs(epochs);
     }
