@@ -290,3 +290,13 @@ not listed follow a changed interface or add cases.
 
 More than three machines, and corruption at 3.5 million changes a second. Runs 23 to 34 used one machine, and at most
 311,000 changes a second.
+
+## The attempt at peak load
+
+Run 35, at afdb1246, had 3.5 million background changes a second on 32 idle cores, with TLS, SeaweedFS on the same disk, two PostgreSQL
+sources, `16g` nodes and a log budget of 2,560 MiB. **It aborted before its first fault**, because results were not fresh 180 s after the
+load began. Lag grew past 130 s. None of its 15,346 answers was wrong.
+
+The nodes closed a replication connection 191 times because its queue was full, and sealed 551 epochs. By reading, the send windows are per
+source, so those of 52 sources can exceed one connection's queue. Each overflow then discards the queue, which is sent again. A window
+per peer is the first thing to try.

@@ -136,9 +136,6 @@ That rule was wrong for S3, whose cache fills the disk by design, and applies on
 
 ## Not solved
 
-- Each truncation in a transaction keeps a write buffer of 7 KB on the heap and copies the list of epochs. A transaction of
-  300,000 did not finish in two minutes. Dropping the buffers above the floor of an epoch of the same timestamp lost rows in the
-  model test, probably because the end of a load also starts an epoch, with the old floor.
 - The leases of a gateway that has lost power stay until it is drained or the disk is short. An expiry would let a timer decide which data survives.
 
 At d972f6f3, on a third machine. Its first three runs fell in a slower period, in which the generator needed 3.0 to 3.2 cores instead of 2.7.
@@ -155,3 +152,14 @@ At d972f6f3, on a third machine. Its first three runs fell in a slower period, i
 the misses. With the cursors, safepoints took 1.2 s in all, against 0.08 s without. On a saturated node nearly all of a long one was the
 wait for a thread to reach it, so threads at nice 10 are the suspect. Probes also took 270 and 510 ms at p99 in the last 10 s of two
 cursor runs, which is not explained.
+
+## Repeated truncations
+
+Each truncation ended a write buffer of 7 KB and copied the list of epochs, so a transaction with 300,000 did not finish in two minutes.
+Dropping those buffers lost rows in the model test. A truncation now deletes the rows that its own timestamp inserted, and raises the
+floor only once per 256 row ids. That depends on the log alone, so replicas keep equal floors. The test has 5,000 truncations.
+
+## Garbage that looked live
+
+With 600 endless queries on a `1g` node, some failed at 328 of 384 MiB, which is just above the level at which statements wait. The likely cause is
+that other statements refilled the heap before the collecting thread ran again. `HeapGuard` now takes the lowest use that any thread saw meanwhile.
