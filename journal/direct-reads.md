@@ -41,6 +41,9 @@ The changes were measured together, apart from the table above.
 
 With 1 billion parcels on one 32-core machine, fcb29757's dashboards still timed out after 50 s, when a time limit ended the run. Each
 scanned the table three times: uncached, to fill the cache, and on the standby replica. a74fcb41 removes the first scan and postpones the third.
+That was not enough. At 9d8c3839 they still timed out after 70 s, and then lag rose to 50 s, with 74 GiB on a disk that had 80 GB free. The nodes wrote 408 bytes per
+change, where an earlier release wrote 131 and passed this scenario with `16g`. Row copies are the likely cause of both, because three nodes of `30g` leave little page
+cache, and each replica writes its own copies to the shared disk. That was not isolated. None of 26,192 answers was wrong.
 
 ## What went wrong
 
