@@ -52,8 +52,10 @@ commit, on a machine of its own.
 | --- | --- | --- | --- | --- | --- |
 | 4530d612 | 15.9 / 18.3 | 3.45 / 3.62 | 8.0 / 8.9 | 38 / 47 | 78 / 199 |
 | d972f6f3 | 17.9 / 22.7 | 3.35 / 3.79 | 7.9 / 9.3 | 40 / 51 | 130 / 119 |
+| 226e1374, medians of three alternating runs | 22.8 / 18.9 | 3.38 / 3.76 | 8.0 / 9.2 | 40 / 48 | 89 / 115 |
 
-**The gap is smaller, but not closed.** In the second row, queries used 3.60 cores against 2.95, replay 4.37 against 3.86, and storage jobs
+**The gap in lag is closed and that in latency is smaller, but CPU per change is still 11% higher.** It was 5% in the first row. The commits
+after that were not measured separately. In the second row, queries used 3.60 cores against 2.95, replay 4.37 against 3.86, and storage jobs
 1.24 against 0.73. The log's stalls came from [deleting its segments](paced-deletion.md#surplus-log-segments).
 
 With 200 sources, 4530d612 failed with a lag of 34 / 106 ms on 20.3 of 24 cores. Four times as many batches took replay to 7.0 cores,
