@@ -29,11 +29,15 @@ public final class CatalogStore {
     public static final String OWNER_PREFIX = "owner/";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStore.class);
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
+    /** Tombstones, and catalogs that release 0.3.0 may have to read, keep this version. */
+    private static final int LEVEL_1_FORMAT_VERSION = 3;
+
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final String KEY_PREFIX = "catalog/";
     private static final Pattern KEY_PATTERN = Pattern.compile(KEY_PREFIX + "\\d{12}");
-    private static final MemorySegment TOMBSTONE = MemorySegment.ofArray(prependHeader(new byte[0]));
+    private static final MemorySegment TOMBSTONE =
+            MemorySegment.ofArray(prependHeader(LEVEL_1_FORMAT_VERSION, new byte[0]));
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .visibility(PropertyAccessor.ALL, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
@@ -47,7 +51,8 @@ public final class CatalogStore {
     }
 
     public static byte[] encodeCatalog(Catalog catalog) throws IOException {
-        return prependHeader(MAPPER.writeValueAsBytes(catalog));
+        int formatVersion = catalog.features().hasLevel2() ? FORMAT_VERSION : LEVEL_1_FORMAT_VERSION;
+        return prependHeader(formatVersion, MAPPER.writeValueAsBytes(catalog));
     }
 
     /** Decodes a version. {@code key} names {@code content} in errors. */
@@ -237,9 +242,9 @@ public final class CatalogStore {
                                 neededVersion == newestVersion ? "has a wrong checksum" : "is missing"));
     }
 
-    private static byte[] prependHeader(byte[] json) {
+    private static byte[] prependHeader(int formatVersion, byte[] json) {
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + json.length)
-                .putInt(0, FORMAT_VERSION)
+                .putInt(0, formatVersion)
                 .put(HEADER_BYTES, json);
         return content.putInt(Integer.BYTES, computeChecksum(content.array())).array();
     }

@@ -17,6 +17,11 @@ import java.util.TreeMap;
 public record FeatureLevels(int clusterLevel, SortedMap<Integer, Integer> highestLevels) {
     static final FeatureLevels NONE = new FeatureLevels(0, Collections.emptySortedMap());
 
+    /** Returns whether every node understands the formats and messages that release 0.4.0 added. */
+    public boolean hasLevel2() {
+        return clusterLevel >= 2;
+    }
+
     /** Records the release of {@code nodeId}, one of {@code nodeIds}, or throws if it cannot run at the cluster's level. */
     FeatureLevels withNode(int nodeId, FeatureRange supported, Set<Integer> nodeIds) {
         int level = clusterLevel == 0 ? supported.lowestLevel() : clusterLevel;
