@@ -5,8 +5,6 @@ import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.definition.ddl.CatalogChange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -33,12 +31,9 @@ record PendingDefinitions(Catalog base, Catalog catalog, List<CatalogChange> cha
 
     /** Validates the changes again on the newest catalog, because another session may have committed since. */
     void commit(SqlService service, Consumer<String> warnings) {
-        AtomicReference<Catalog> before = new AtomicReference<>();
-        Catalog after = service.environment.catalogService().update(editor -> {
-            before.set(editor.getCatalog());
-            changes.forEach(change -> change.edit().apply(editor, _ -> {}));
-        });
-        service.sourceStatements.completeSourceChanges(Objects.requireNonNull(before.get()), after, warnings);
-        service.sourceStatements.waitUntilSaved(Objects.requireNonNull(before.get()), after, warnings);
+        service.sourceStatements.commitChanges(
+                service.environment.catalogService(),
+                editor -> changes.forEach(change -> change.edit().apply(editor, _ -> {})),
+                warnings);
     }
 }

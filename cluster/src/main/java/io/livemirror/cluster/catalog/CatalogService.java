@@ -84,7 +84,8 @@ public final class CatalogService {
 
     /**
      * Applies {@code edit} to the newest version and stores the result, again if another node wrote that version first.
-     * The reachable nodes know the new version when this returns.
+     * The reachable nodes know the new version when this returns. The edit takes effect at most once, and after a failure
+     * only if that is {@link SqlState#TRANSACTION_RESOLUTION_UNKNOWN}.
      */
     public Catalog update(Consumer<CatalogEditor> edit) {
         Catalog updated = storeEdit(edit);
@@ -124,16 +125,50 @@ public final class CatalogService {
                 if (edited.version() == base.version()) {
                     return base;
                 }
-                if (store.create(edited)) {
-                    publish(edited);
+                if (commitVersion(edited)) {
                     store.writeTombstones(edited.version());
                     return edited;
                 }
             }
-        } catch (IOException e) {
-            throw createUnavailable(e);
         } finally {
             lock.unlock();
+        }
+    }
+
+    /** Stores and publishes {@code edited}. Returns false only if another edit is proved to have its version number. */
+    private boolean commitVersion(Catalog edited) {
+        try {
+            IOException putFailure = null;
+            try {
+                if (store.create(edited)) {
+                    publish(edited);
+                    return true;
+                }
+            } catch (IOException e) {
+                putFailure = e;
+            }
+            // A put that failed, or whose retry was refused, may have been applied. Later versions record which id won.
+            Catalog newest = refresh();
+            String storedId = newest.version() < edited.version()
+                    ? null
+                    : newest.identity().findVersionId(newest.version() - edited.version());
+            if (storedId == null) {
+                throw putFailure != null
+                        ? createUnavailable(putFailure)
+                        : new LivemirrorException(
+                                SqlState.IO_ERROR,
+                                "catalog version %d does not record its id".formatted(newest.version()));
+            }
+            return storedId.equals(edited.identity().findVersionId(0));
+        } catch (LivemirrorException e) {
+            if (e.getSqlState() == SqlState.CONFIG_FILE_ERROR) {
+                throw e;
+            }
+            throw new LivemirrorException(
+                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                    "it is unknown whether the change was committed as catalog version %d, so check that before you repeat it: %s"
+                            .formatted(edited.version(), e.getMessage()),
+                    e);
         }
     }
 

@@ -12,6 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +44,20 @@ public final class ConnectorHost implements AutoCloseable {
     private final UrlCipher cipher;
     private final Map<String, SourceConnector> connectorsByName = new TreeMap<>();
     private final Map<Integer, FollowedSource> followedById = new ConcurrentHashMap<>();
+    private final SourceCleanup cleanup;
+    private final ScheduledExecutorService cleanupExecutor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("source-cleanup").daemon().factory());
     private boolean isClosed;
 
     private ConnectorHost(int nodeId, ConnectorServices services) throws IOException {
         this.nodeId = nodeId;
         cipher = services.cipher();
+        cleanup = new SourceCleanup(
+                nodeId,
+                services.catalogs(),
+                services.objectStore(),
+                cipher,
+                (sourceId, name, origin) -> getConnector(origin.connectorName()).releaseSource(sourceId, name, origin));
         for (ConnectorFactory factory : ConnectorFactory.loadFactories()) {
             if (connectorsByName.put(factory.getName(), factory.createConnector(services)) != null) {
                 throw new IOException("the class path has two connectors with name=" + factory.getName());
@@ -59,6 +71,7 @@ public final class ConnectorHost implements AutoCloseable {
         Files.createDirectories(services.spoolDirectory());
         ConnectorHost host = new ConnectorHost(nodeId, services);
         services.catalogs().addListener(host::updateFollowers);
+        var _ = host.cleanupExecutor.scheduleWithFixedDelay(host.cleanup::runPass, 1, 1, TimeUnit.SECONDS);
         return host;
     }
 
@@ -68,6 +81,10 @@ public final class ConnectorHost implements AutoCloseable {
             throw new LivemirrorException(SqlState.FEATURE_NOT_SUPPORTED, describeMissingConnector(name));
         }
         return connector;
+    }
+
+    public SourceCleanup getCleanup() {
+        return cleanup;
     }
 
     public UrlCipher getCipher() {
@@ -85,6 +102,7 @@ public final class ConnectorHost implements AutoCloseable {
     @Override
     public synchronized void close() {
         isClosed = true;
+        cleanupExecutor.shutdown();
         followedById.values().forEach(followed -> followed.follower.stopFollowing());
         followedById.clear();
     }

@@ -116,6 +116,13 @@ public final class UrlCipher {
         }
     }
 
+    /** Returns whether two stored URLs come from one statement. A change of the nodes' secret keeps the salt. */
+    static boolean isSameUrl(String storedUrl, String otherStoredUrl) {
+        return storedUrl.startsWith(FORMAT_PREFIX)
+                ? otherStoredUrl.startsWith(getHeader(storedUrl))
+                : storedUrl.equals(otherStoredUrl);
+    }
+
     private String reencryptUrl(String storedUrl) {
         if (!storedUrl.startsWith(FORMAT_PREFIX)) {
             return encryptUrl(storedUrl);

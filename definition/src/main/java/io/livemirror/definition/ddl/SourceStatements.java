@@ -3,12 +3,14 @@ package io.livemirror.definition.ddl;
 import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.connector.ConnectorHost;
+import io.livemirror.cluster.connector.SourceCleanup;
 import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.cluster.source.CatalogBarrier;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -35,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -63,8 +66,24 @@ public final class SourceStatements {
         this.watermarks = watermarks;
     }
 
-    /** Completes the sources that a committed transaction finished or dropped. A failure is only a warning. */
-    public void completeSourceChanges(Catalog before, Catalog after, Consumer<String> warnings) {
+    /** Commits {@code edit}, and completes the sources that it finishes or drops. A later failure is only a warning. */
+    public void commitChanges(CatalogService catalogs, Consumer<CatalogEditor> edit, Consumer<String> warnings) {
+        AtomicReference<Catalog> base = new AtomicReference<>();
+        try (SourceCleanup.Commit cleanup = connectors.getCleanup().beginCommit()) {
+            Catalog after = catalogs.update(editor -> {
+                Catalog current = editor.getCatalog();
+                base.set(current);
+                edit.accept(editor);
+                cleanup.recordChanges(current, editor.getCatalog());
+            });
+            Catalog before = Objects.requireNonNull(base.get());
+            waitUntilFinished(before, after, warnings);
+            cleanup.completeChanges(after, warnings);
+            waitUntilSaved(before, after, warnings);
+        }
+    }
+
+    private void waitUntilFinished(Catalog before, Catalog after, Consumer<String> warnings) {
         long deadlineNanos = System.nanoTime() + FINISH_TIMEOUT_NANOS;
         for (SourceDefinition previous : before.sources().values()) {
             SourceDefinition current = after.sources().get(previous.id());
@@ -72,32 +91,11 @@ public final class SourceStatements {
             if (isFinishedNow && !waitUntil(() -> isFinished(previous.id()), deadlineNanos)) {
                 warnings.accept("source \"" + previous.name() + "\" is finished once its log is available");
             }
-            SourceOrigin origin = previous.origin();
-            if (origin == null) {
-                continue;
-            }
-            SourceOrigin next = current == null ? null : current.origin();
-            boolean isUrlReplaced = next == null || !next.connectionUrl().equals(origin.connectionUrl());
-            // After CONNECTION ... RELOAD, no follower connects to the database of the old subscription.
-            if (next == null || isFinishedNow || (isUrlReplaced && next.generation() != origin.generation())) {
-                runOrWarn(() -> getConnector(origin).releaseSource(previous.id(), previous.name(), origin), warnings);
-            }
-            if (isUrlReplaced) {
-                runOrWarn(() -> connectors.getCipher().eraseUrl(origin.connectionUrl()), warnings);
-            }
         }
     }
 
     private SourceConnector getConnector(SourceOrigin origin) {
         return connectors.getConnector(origin.connectorName());
-    }
-
-    private static void runOrWarn(Runnable action, Consumer<String> warnings) {
-        try {
-            action.run();
-        } catch (LivemirrorException exception) {
-            warnings.accept(exception.getMessage());
-        }
     }
 
     CatalogChange compileCreate(CreateSource create, Catalog catalog) {
@@ -324,7 +322,7 @@ public final class SourceStatements {
      * Waits at the {@link CatalogBarrier}. If a log stays unavailable, an added source is an error, since queries could omit
      * its rows. Any other change is a warning, so that failed sources can be dropped one by one.
      */
-    public void waitUntilSaved(Catalog before, Catalog after, Consumer<String> warnings) {
+    private void waitUntilSaved(Catalog before, Catalog after, Consumer<String> warnings) {
         CatalogBarrier change = new CatalogBarrier(before, after);
         waitUntil(
                 () -> change.findPendingSource(watermarks) == null,
