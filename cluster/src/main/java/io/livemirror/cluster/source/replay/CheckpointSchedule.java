@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.replay;
 
-import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import java.util.concurrent.TimeUnit;
@@ -61,8 +60,6 @@ final class CheckpointSchedule {
         long ageMicros = nowMicros - previousMicros;
         return nowMicros >= earliestMicros
                 && committed.hasChangesAfterCheckpoint()
-                // A log without a watermark may be the successor of a lost one, whose checkpoint must not be replaced.
-                && committed.getState().progress().watermarkMicros() != SourceWatermark.NO_WATERMARK
                 && (ageMicros >= intervalMicros
                         || Math.min(ageMicros, nowMicros - horizonChangeMicros) >= STOPPED_HORIZON_INTERVAL_MICROS
                         || hasLongHistory(nowMicros)

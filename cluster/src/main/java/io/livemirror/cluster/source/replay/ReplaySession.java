@@ -49,6 +49,7 @@ public final class ReplaySession {
     private final EntryPrefetcher prefetcher;
     private final BatchAssembler assembler;
     private final CheckpointSchedule schedule;
+    private final FirstCheckpointGuard guard;
     private final Consumer<GarbageObjects> garbageConsumer;
     private final Queue<Upload> uploads = new ArrayDeque<>();
     private final @Nullable String restoredName;
@@ -91,6 +92,7 @@ public final class ReplaySession {
                 environment.largeBatchMemory(), () -> environment.logExecutor().execute(group::markChanged));
         prefetcher = new EntryPrefetcher(group, environment);
         schedule = new CheckpointSchedule(environment, committed, group);
+        guard = new FirstCheckpointGuard(group.getGroupId(), environment, committed, this::recordCheckpointFailure);
         restoredName = committed.findCheckpointName();
         submittedIndex = committed.getCheckpointCutIndex();
         submittedState = SourceSnapshot.computeState(log, submittedIndex);
@@ -117,7 +119,7 @@ public final class ReplaySession {
         submitEntries(Math.min(prefetchedIndex, committed.getBoundaryIndex()));
         if (clock.getMicros() >= nextTickMicros && !replayer.hasPendingTick()) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
-            replayer.tick(horizonMicros, schedule.isDue(horizonMicros) && uploadTerm > 0);
+            replayer.tick(horizonMicros, schedule.isDue(horizonMicros) && uploadTerm > 0 && guard.permitsCheckpoint());
         }
     }
 
@@ -237,6 +239,17 @@ public final class ReplaySession {
         }
     }
 
+    private void recordCheckpointFailure(IOException cause) {
+        if (uploadTerm == 0) {
+            return;
+        }
+        if (checkpointError == null) {
+            LOGGER.warn("Cannot write a checkpoint of sourceId={}: {}", group.getGroupId(), cause.toString());
+        }
+        checkpointError = "cannot write a checkpoint: " + cause;
+        schedule.postpone();
+    }
+
     private void submitEntries(long lastIndex) {
         assembler.releaseThrough(appliedIndex);
         boolean hasMemory = !assembler.isWaiting();
@@ -336,11 +349,7 @@ public final class ReplaySession {
 
         @Override
         public void onCheckpointFailed(IOException cause) {
-            if (checkpointError == null) {
-                LOGGER.warn("Cannot write a checkpoint of sourceId={}: {}", group.getGroupId(), cause.toString());
-            }
-            checkpointError = "cannot write a checkpoint: " + cause;
-            schedule.postpone();
+            recordCheckpointFailure(cause);
         }
 
         @Override
