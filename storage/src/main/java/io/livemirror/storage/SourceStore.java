@@ -23,7 +23,17 @@ public interface SourceStore extends AutoCloseable {
     /** Creates a table, or replaces its schema with a later version. An earlier or equal version is ignored. */
     void defineTable(TableSchema schema);
 
+    /** Drops a table. Pins and checkpoints keep it while a lease may need it; see {@link #setLeasedRange}. */
     void dropTable(int tableId);
+
+    /** Drops every table that is not in {@code tableIds}, as a restored checkpoint can have some. */
+    void dropTablesExcept(Set<Integer> tableIds);
+
+    /**
+     * States which snapshots are leased, or with null that this is unknown. A new store has none. The store keeps a dropped
+     * table, and the stored values of a dropped or retyped column, for the leases that began before the change. Thread-safe.
+     */
+    void setLeasedRange(@Nullable LeasedRange range);
 
     /** Returns a table's current definition, or null if it has none. Thread-safe. */
     @Nullable

@@ -38,6 +38,13 @@ public final class ColumnAdapter {
                 : ConstantColumn.ofBytes(type, TextFormat.parseBytes(type, text, ZoneOffset.UTC), rowCount);
     }
 
+    /** Returns whether a column that was stored under a later definition still has its values under {@code schema}. */
+    public static boolean keepsValues(@Nullable EncodedColumn stored, ColumnSchema schema) {
+        return stored != null
+                && hasSameRepresentation(
+                        stored.getType().getStoredType(), schema.type().getStoredType());
+    }
+
     private static boolean hasSmallerScale(DataType storedType, int scale) {
         return scale > Math.max(0, storedType.scale())
                 && (storedType.kind().isInteger() || storedType.precision() != DataType.UNSPECIFIED);

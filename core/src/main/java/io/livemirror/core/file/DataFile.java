@@ -11,6 +11,7 @@ import io.livemirror.core.type.TypeKind;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,10 @@ public final class DataFile {
     public boolean hasColumn(int columnId, DataType type) {
         FileColumn column = findColumn(columnId);
         return column != null && column.type.equals(type);
+    }
+
+    public List<Integer> listColumnIds() {
+        return Arrays.stream(columnIds).boxed().toList();
     }
 
     @Nullable

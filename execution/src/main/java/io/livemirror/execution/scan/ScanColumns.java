@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.livemirror.core.encoding.ColumnAdapter;
 import io.livemirror.core.encoding.ConstantColumn;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
@@ -27,7 +29,14 @@ public final class ScanColumns {
                         ConstantColumn.ofBytes(DataType.TEXT, source.name().getBytes(UTF_8), rowCount);
             } else {
                 ColumnSchema schema = table.columns().get(table.findColumnIndex(columnId));
-                columns[index] = ColumnAdapter.adaptColumn(reader.findColumn(columnId), schema, rowCount);
+                EncodedColumn stored = reader.findColumn(columnId);
+                if (reader.getSchemaVersion() > table.version() && !ColumnAdapter.keepsValues(stored, schema)) {
+                    throw new LivemirrorException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "column \"%s\" of table \"%s\" was dropped or changed its type after the snapshot was taken; repeat the transaction"
+                                    .formatted(schema.name(), table.formatName()));
+                }
+                columns[index] = ColumnAdapter.adaptColumn(stored, schema, rowCount);
             }
         }
         return columns;

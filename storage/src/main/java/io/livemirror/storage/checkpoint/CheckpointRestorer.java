@@ -45,10 +45,13 @@ final class CheckpointRestorer {
         context.snapshots().advanceWatermark(manifest.watermark());
         context.snapshots().advanceHorizon(manifest.horizon());
         tables.restoreCounters(manifest.anomalyCount(), manifest.lastCommitTimestamp());
-        manifest.droppedTableIds().forEach(tables::dropTable);
+        manifest.droppedTableIds().forEach(tables::removeTable);
 
         for (CheckpointState.Table table : state.getTables()) {
             TableStore defined = tables.defineTable(table.getSchema());
+            if (table.getSchema().version() > 1) {
+                tables.retainDefinitions(defined);
+            }
             restoreUnlessCorrupt(defined, () -> openObjects(defined, table, withIndex));
         }
         applyDeletions();

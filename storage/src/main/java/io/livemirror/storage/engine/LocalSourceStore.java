@@ -6,6 +6,7 @@ import io.livemirror.core.io.IoClass;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.BatchReplay;
+import io.livemirror.storage.LeasedRange;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
@@ -82,12 +83,25 @@ final class LocalSourceStore implements SourceStore {
     @Override
     public @Nullable TableSchema findSchema(int tableId) {
         TableStore table = tables.findTable(tableId);
-        return table == null ? null : table.getSchema();
+        return table == null || table.isDropped() ? null : table.getSchema();
     }
 
     @Override
     public void dropTable(int tableId) {
         tables.dropTable(tableId);
+    }
+
+    @Override
+    public void dropTablesExcept(Set<Integer> tableIds) {
+        tables.getTables().stream()
+                .map(TableStore::getId)
+                .filter(tableId -> !tableIds.contains(tableId))
+                .forEach(tables::dropTable);
+    }
+
+    @Override
+    public void setLeasedRange(@Nullable LeasedRange range) {
+        tables.setLeasedRange(range);
     }
 
     @Override
@@ -159,6 +173,9 @@ final class LocalSourceStore implements SourceStore {
     public boolean doWork() {
         if (jobs.finishNextJob()) {
             return true;
+        }
+        if (tables.expireDefinitions()) {
+            role.requestCheckpoint();
         }
         damage.checkDamage();
         context.budget().balancePools();
@@ -261,13 +278,17 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public List<TableStatistics> getTableStatistics() {
-        return tables.getTables().stream().map(TableStore::computeStatistics).toList();
+        return tables.getTables().stream()
+                .filter(table -> !table.isDropped())
+                .map(TableStore::computeStatistics)
+                .toList();
     }
 
     @Override
     public List<TableStatistics> getTableStatistics(Set<Integer> tableIds) {
         return tableIds.stream()
                 .flatMap(id -> Stream.ofNullable(tables.findTable(id)))
+                .filter(table -> !table.isDropped())
                 .map(TableStore::computeStatistics)
                 .toList();
     }

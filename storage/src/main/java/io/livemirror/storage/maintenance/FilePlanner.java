@@ -101,7 +101,7 @@ public final class FilePlanner {
         long remainingRowCount = configuration.maxBufferRowCount() / SMALL_FILE_DIVISOR;
         long remainingBytes = MAX_FILE_BYTES / SMALL_FILE_DIVISOR / SMALL_FILE_DIVISOR;
         long newerRowCount = groups.getGroup(flushedIndex).getStoredRowCount();
-        while (start > Math.max(minIndex, flushedIndex - MAX_MERGED_FILE_COUNT) && !startsEpoch(start)) {
+        while (start > Math.max(minIndex, flushedIndex - MAX_MERGED_FILE_COUNT) && !mustStartFile(start)) {
             Input previous = getInput(start - 1);
             remainingRowCount -= previous.keptRowCount;
             remainingBytes -= previous.keptBytes;
@@ -197,7 +197,7 @@ public final class FilePlanner {
             return rowCount <= configuration.maxFileRowCount()
                     && keptBytes + next.keptBytes <= maxBytes
                     && next.isAvailable
-                    && !startsEpoch(end);
+                    && !mustStartFile(end);
         }
 
         void addNextGroup() {
@@ -218,6 +218,13 @@ public final class FilePlanner {
             long mergeBenefit = 3L * largestKeptRowCount <= keptRowCount ? (long) (end - start - 1) * fileCost : 0;
             return (double) (deadRowCount + mergeBenefit) / (keptRowCount + fileCost / 8 + 1);
         }
+    }
+
+    private boolean mustStartFile(int index) {
+        return startsEpoch(index)
+                || (table.retainsDefinitions()
+                        && groups.getGroup(index).getData().getSchemaVersion()
+                                != groups.getGroup(index - 1).getData().getSchemaVersion());
     }
 
     /** Returns whether a truncation separates the row group at {@code index} from the previous one. */

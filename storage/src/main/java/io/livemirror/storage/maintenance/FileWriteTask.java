@@ -22,6 +22,7 @@ public final class FileWriteTask extends RowGroupReplacement {
     private final UploaderRole role;
     private final @Nullable UploadTerm term;
     private final boolean isRewrite;
+    private final boolean keepsStoredSchema;
     private @Nullable RangeObject packedFile;
 
     /** The file is uploaded in {@code term}, or kept on the local disk if that is null. */
@@ -35,6 +36,7 @@ public final class FileWriteTask extends RowGroupReplacement {
         this.role = role;
         this.term = term;
         schema = table.getSchema();
+        keepsStoredSchema = table.retainsDefinitions();
         isRewrite = sources.stream().noneMatch(RowGroup::isInMemory);
     }
 
@@ -56,7 +58,11 @@ public final class FileWriteTask extends RowGroupReplacement {
             if (selections.stream().allMatch(selection -> selection.getRowCount() == 0)) {
                 return false;
             }
-            FileData.writeFile(output, schema, table.getSymbolsByColumnId(), selections);
+            FileData.writeFile(
+                    output,
+                    keepsStoredSchema ? selections.getFirst().data().getStoredSchema(schema) : schema,
+                    table.getSymbolsByColumnId(),
+                    selections);
             return true;
         } finally {
             RowSelection.closeAll(selections);

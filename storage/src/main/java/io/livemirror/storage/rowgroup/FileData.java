@@ -27,6 +27,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -244,6 +245,21 @@ public final class FileData extends RowData implements VerifiedCopy {
         @Override
         public int getSchemaVersion() {
             return schemaVersion;
+        }
+
+        @Override
+        public TableSchema getStoredSchema(TableSchema current) {
+            List<ColumnSchema> storedColumns = file.listColumnIds().stream()
+                    .map(id -> new ColumnSchema(
+                            id, "", Objects.requireNonNull(findColumn(id)).getType(), true, null))
+                    .toList();
+            return new TableSchema(
+                    current.id(),
+                    schemaVersion,
+                    current.schemaName(),
+                    current.name(),
+                    storedColumns,
+                    current.keyColumnIds());
         }
 
         @Override

@@ -4,6 +4,7 @@ import io.livemirror.core.encoding.ColumnAdapter;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.RowGroupReader;
 
 /** One thread's access to the columns of a row group. It holds a reference to them until it is closed. */
@@ -22,4 +23,7 @@ public interface RowReader extends RowGroupReader {
         }
         return getAdaptedColumn(column);
     }
+
+    /** Returns a version of {@code current} with the columns and types that the rows are stored under. */
+    TableSchema getStoredSchema(TableSchema current);
 }

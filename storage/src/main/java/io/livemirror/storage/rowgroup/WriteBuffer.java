@@ -132,6 +132,11 @@ public final class WriteBuffer extends RowData implements RowReader {
         return schema;
     }
 
+    @Override
+    public TableSchema getStoredSchema(TableSchema current) {
+        return schema;
+    }
+
     /** On another thread than the writer, the result can be out of date. */
     @Override
     public int getRowCount() {

@@ -145,7 +145,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
         TableVersion table = registry.findTable(pinned, tableId);
         if (table == null && pinned.droppedTableIds.contains(tableId)) {
             throw new LivemirrorException(
-                    SqlState.UNDEFINED_TABLE, "the table with id %d has been dropped".formatted(tableId));
+                    SqlState.SERIALIZATION_FAILURE, "the table with id %d has been dropped".formatted(tableId));
         }
         return table;
     }

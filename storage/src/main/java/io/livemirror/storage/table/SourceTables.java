@@ -4,6 +4,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.BatchReplay;
+import io.livemirror.storage.LeasedRange;
 import io.livemirror.storage.SourceStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public final class SourceTables {
     private static final ThreadLocal<ChangeReplayer> REPLAYERS = ThreadLocal.withInitial(ChangeReplayer::new);
 
     private final SourceContext context;
+    private final DefinitionRetention retention;
     private final Map<Integer, TableStore> tablesById = new ConcurrentHashMap<>();
     private final AtomicLong anomalyCount = new AtomicLong();
     private final AtomicLong fileBytes = new AtomicLong();
@@ -33,6 +35,7 @@ public final class SourceTables {
 
     public SourceTables(SourceContext context) {
         this.context = context;
+        retention = new DefinitionRetention(context.clock());
     }
 
     /** Thread-safe. */
@@ -87,17 +90,77 @@ public final class SourceTables {
             tablesById.put(schema.id(), table);
             tables = List.copyOf(tablesById.values());
         } else if (schema.version() > table.getSchema().version()) {
+            if (losesStoredValues(table.getSchema(), schema)) {
+                retainDefinitions(table);
+            }
             table.alterSchema(SchemaInterner.internSchema(schema));
             markChanged(table);
         }
         return table;
     }
 
+    private static boolean losesStoredValues(TableSchema previous, TableSchema next) {
+        return previous.columns().stream().anyMatch(column -> {
+            int index = next.findColumnIndex(column.id());
+            return index < 0 || !next.columns().get(index).type().equals(column.type());
+        });
+    }
+
+    /** Makes new files keep the schemas of their rows, for as long as a lease from before this call may need them. */
+    public void retainDefinitions(TableStore table) {
+        table.setRetainsDefinitions(true);
+        retention.addTable(table);
+    }
+
+    /** Thread-safe. */
+    public void setLeasedRange(@Nullable LeasedRange range) {
+        retention.setLeasedRange(range);
+    }
+
+    /** Marks a table as dropped. {@link #expireDefinitions} removes it. */
     public void dropTable(int tableId) {
+        TableStore table = tablesById.get(tableId);
+        if (table == null || context.snapshots().getCorruptions().containsKey(tableId)) {
+            removeTable(tableId);
+        } else {
+            table.markDropped();
+            retainDefinitions(table);
+        }
+    }
+
+    /** Ends the retention of definitions that no lease needs, and returns whether it has removed a dropped table. */
+    public boolean expireDefinitions() {
+        boolean hasRemovedTable = false;
+        for (TableStore table = retention.pollExpiredTable(); table != null; table = retention.pollExpiredTable()) {
+            table.setRetainsDefinitions(false);
+            markChanged(table);
+            hasRemovedTable |= removeIfDropped(table.getId());
+        }
+        // An unreadable table stops the checkpoints of the whole source.
+        if (context.snapshots().hasRepairableTable()) {
+            for (int tableId : context.snapshots().getCorruptions().keySet()) {
+                hasRemovedTable |= removeIfDropped(tableId);
+            }
+        }
+        return hasRemovedTable;
+    }
+
+    private boolean removeIfDropped(int tableId) {
+        TableStore table = tablesById.get(tableId);
+        if (table == null || !table.isDropped()) {
+            return false;
+        }
+        removeTable(tableId);
+        return true;
+    }
+
+    /** Removes a table from later pins and checkpoints. */
+    public void removeTable(int tableId) {
         TableStore table = tablesById.remove(tableId);
         tables = List.copyOf(tablesById.values());
         long endVersionNumber = context.snapshots().publishDrop(tableId);
         if (table != null) {
+            retention.removeTable(table);
             table.close(endVersionNumber);
             markChanged(table);
         }

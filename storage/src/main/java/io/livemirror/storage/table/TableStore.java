@@ -51,6 +51,8 @@ public final class TableStore {
     private final IncompleteRuns incompleteRuns = new IncompleteRuns();
     private volatile TableSchema schema;
     private volatile TableVersion version;
+    private volatile boolean isDropped;
+    private boolean retainsDefinitions;
     private boolean isClosed;
     private boolean isChanged;
 
@@ -131,7 +133,26 @@ public final class TableStore {
         return version.epochs().getLast();
     }
 
-    /** Returns whether the table has been dropped, or its store closed. */
+    /** Returns whether the table remains only for snapshots from before its drop. Thread-safe. */
+    public boolean isDropped() {
+        return isDropped;
+    }
+
+    void markDropped() {
+        isDropped = true;
+        sealBuffer();
+    }
+
+    /** Returns whether a file must have the schema that its rows are stored under, instead of the current one. */
+    public boolean retainsDefinitions() {
+        return retainsDefinitions;
+    }
+
+    void setRetainsDefinitions(boolean retains) {
+        retainsDefinitions = retains;
+    }
+
+    /** Returns whether the table has been removed, or its store closed. */
     public boolean isClosed() {
         return isClosed;
     }

@@ -169,6 +169,7 @@ public final class ClusterPins implements MessageReceiver {
             replicas.put(sourceId, replica);
             applyLeases(sourceId, replica, leasesByTimestamp.keySet());
         }
+        store.setLeasedRange(unheardPeerIds.isEmpty() ? replica.computeLeasedRange() : null);
         return Math.min(horizonMicros, replica.pinAppliedTimestamps());
     }
 

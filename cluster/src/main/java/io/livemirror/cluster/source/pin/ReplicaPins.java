@@ -1,11 +1,12 @@
 package io.livemirror.cluster.source.pin;
 
+import io.livemirror.storage.LeasedRange;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The leased snapshots of one source's store. {@link ClusterPins}'s lock guards it. */
 final class ReplicaPins {
     final SourceStore store;
-    final SortedMap<Long, Hold> holds = new TreeMap<>();
+    final NavigableMap<Long, Hold> holds = new TreeMap<>();
 
     private final NavigableSet<Long> unpinnedTimestamps = new TreeSet<>();
     private final NavigableSet<Long> durableTimestamps = new TreeSet<>();
@@ -105,6 +106,11 @@ final class ReplicaPins {
         return Math.min(
                 Objects.requireNonNullElse(unpinnedMicros, Long.MAX_VALUE),
                 Objects.requireNonNullElse(durableMicros, Long.MAX_VALUE));
+    }
+
+    LeasedRange computeLeasedRange() {
+        Long oldestMicros = holds.ceilingKey(store.getHorizon());
+        return oldestMicros == null ? LeasedRange.EMPTY : new LeasedRange(oldestMicros, holds.lastKey());
     }
 
     private boolean tryPinTimestamp(long timestampMicros) {

@@ -95,6 +95,7 @@ final class Replayer implements StoreListener {
         environment.restoreExecutor().execute(() -> {
             try {
                 SourceStore restored = environment.storage().openStore(sourceId, checkpointName, this);
+                restored.setLeasedRange(null);
                 executor.execute(() -> {
                     if (closed) {
                         restored.close();
@@ -231,6 +232,10 @@ final class Replayer implements StoreListener {
         queuedWork.remove();
         startedItemCount = 0;
         SourceState state = work.state();
+        if (appliedState.catalogVersion() == 0 && state.catalogVersion() > 0) {
+            // The restored checkpoint has the dropped tables that leases needed when it was written.
+            openStore.dropTablesExcept(state.tableVersions().keySet());
+        }
         openStore.advanceWatermark(
                 state.finished() ? Long.MAX_VALUE : state.progress().watermarkMicros());
         appliedIndex = work.lastIndex();
