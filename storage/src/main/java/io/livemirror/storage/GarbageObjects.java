@@ -6,10 +6,14 @@ import java.util.Set;
 /**
  * The objects that neither a committed checkpoint nor any later one references.
  *
+ * @param checkpointName is the committed checkpoint. Every older manifest is garbage, also while a slow job keeps {@code
+ *     firstRetainedName} low, because the objects that such a manifest references are.
  * @param horizon is the oldest snapshot that the checkpoint holds
  */
-public record GarbageObjects(ObjectName firstRetainedName, Set<ObjectName> referencedNames, long horizon) {
+public record GarbageObjects(
+        ObjectName checkpointName, ObjectName firstRetainedName, Set<ObjectName> referencedNames, long horizon) {
     public boolean containsName(ObjectName name) {
-        return name.compareTo(firstRetainedName) < 0 && !referencedNames.contains(name);
+        ObjectName endName = name.kind() == ObjectName.Kind.CHECKPOINT ? checkpointName : firstRetainedName;
+        return name.compareTo(endName) < 0 && !referencedNames.contains(name);
     }
 }

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class AppendableColumn implements EncodedColumn {
     /** Versions of hot rows make a unique column look repetitive, and a large dictionary costs replay a cache miss per row. */
     private static final int MAX_DICTIONARY_SIZE = 512;
+    /** The objects and array headers of an empty column, with references of 8 bytes. */
+    private static final int FIXED_HEAP_BYTES = 640;
+    /** The objects that describe one encoded block. */
+    private static final int BLOCK_HEAP_BYTES = 192;
 
     private final DataType type;
     private int maxByteLength;
@@ -35,6 +39,9 @@ public final class AppendableColumn implements EncodedColumn {
     private @Nullable LargeBytesBlock largeTail;
 
     private long largeBlockBytes;
+    /** The heap of everything but {@link #tail}. It changes once per block. */
+    private long encodedHeapBytes = FIXED_HEAP_BYTES;
+
     private volatile Generation generation;
 
     /**
@@ -275,6 +282,27 @@ public final class AppendableColumn implements EncodedColumn {
                 previous.encodedStatistics.merge(statistics),
                 previous.encodedByteSize + byteSize,
                 tail.toVector());
+        updateEncodedHeapBytes();
+    }
+
+    private void updateEncodedHeapBytes() {
+        encodedHeapBytes =
+                FIXED_HEAP_BYTES + (long) generation.blockCount * BLOCK_HEAP_BYTES + encoder.getRetainedBytes();
+    }
+
+    /** Frees the arrays that only further appends would use. Those stay possible, but use no dictionary. */
+    public void releaseAppendArrays() {
+        encoder.closeDictionary();
+        updateEncodedHeapBytes();
+        if (tail.getRowCount() == 0 && tail.getRetainedBytes() > 0) {
+            tail = new VectorBuffer(type);
+            generation.tailVector = tail.toVector();
+        }
+    }
+
+    /** Returns the heap that the column has allocated, used or not. For the appending thread. */
+    public long getHeapBytes() {
+        return encodedHeapBytes + tail.getRetainedBytes();
     }
 
     /** Returns the memory that the rows occupy, on and off the heap. It is exact only on the appending thread. */

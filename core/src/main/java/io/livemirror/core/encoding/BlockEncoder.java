@@ -59,6 +59,24 @@ public final class BlockEncoder {
         return dictionary;
     }
 
+    /** Returns the size of the arrays of the dictionary, and of the table that extends it. */
+    long getRetainedBytes() {
+        if (interner != null) {
+            // The dictionary shares the interner's arrays.
+            return interner.getRetainedBytes();
+        }
+        return dictionary == null
+                ? 0
+                : dictionary.values().data().length
+                        + 2L * Integer.BYTES * dictionary.values().starts().length;
+    }
+
+    /** Frees what extends the dictionary. Later blocks do not use it. */
+    void closeDictionary() {
+        isDictionaryClosed = true;
+        interner = null;
+    }
+
     /** The values of a wide numeric column may be longs. */
     public EncodedBlock encodeBlock(ColumnVector vector, int rowCount) {
         if (isNumeric && NumericVectors.narrowVector(vector, rowCount) instanceof LongVector digits) {
@@ -82,8 +100,7 @@ public final class BlockEncoder {
             if (block != null) {
                 return block;
             }
-            isDictionaryClosed = true;
-            interner = null;
+            closeDictionary();
         }
         BytesVector values = Vectors.toBytes(vector, rowCount);
         EncodedBlock compressed = compressor == null ? null : compressor.tryCompress(values, rowCount);

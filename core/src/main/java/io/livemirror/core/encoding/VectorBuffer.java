@@ -73,6 +73,14 @@ public final class VectorBuffer {
         return dataSize;
     }
 
+    /** Returns the size of the arrays, including their unused capacity. */
+    long getRetainedBytes() {
+        return (long) Long.BYTES * longs.length
+                + (long) Integer.BYTES * (codes.length + starts.length + lengths.length)
+                + data.length
+                + nulls.length;
+    }
+
     /** Returns a meaningless value that depends on the array lengths, on which {@link #touchEnd} branches. */
     long touchArrayLengths() {
         return (long) longs.length + starts.length + lengths.length + data.length + nulls.length;

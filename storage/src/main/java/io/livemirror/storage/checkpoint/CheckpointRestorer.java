@@ -131,7 +131,8 @@ final class CheckpointRestorer {
 
     private void indexUncoveredRows(TableStore table) throws IOException {
         // A checkpoint taken during a bulk load can have more uncovered keys than memory should hold.
-        int maxRowCount = 2 * context.configuration().indexRunRowCount();
+        int maxRowCount = IndexPlanner.computeMinRowCount(
+                2 * context.configuration().indexRunRowCount(), context.budget().getIndexPressure());
         for (long endRowId = IndexPlanner.planBuild(table.getVersion(), maxRowCount);
                 endRowId != IndexPlanner.NO_BUILD;
                 endRowId = IndexPlanner.planBuild(table.getVersion(), maxRowCount)) {

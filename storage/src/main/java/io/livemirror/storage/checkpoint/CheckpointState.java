@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -86,18 +87,26 @@ final class CheckpointState {
         int knownCount = earlier == null || earlier.manifest.listingObjects().isEmpty()
                 ? 0
                 : names.lastIndexOf(earlier.manifest.listingObjects().getLast()) + 1;
-        List<Listing> listings = new ArrayList<>(List.of(new Listing(manifest.tables())));
+        boolean isNew = earlier == null || knownCount == 0;
+        CheckpointState state = earlier == null || isNew ? new CheckpointState(name, manifest) : earlier;
+        List<Listing> listings = new ArrayList<>();
+        // A new state takes each listing at once: while the horizon stands still, a chain has no bound.
+        Consumer<Listing> consumer = isNew ? state::applyListing : listings::add;
+        consumer.accept(new Listing(manifest.tables()));
         objects.<ObjectName, Listing>openObjects(
                 names.subList(knownCount, names.size()),
                 listingName -> ObjectEnvelope.decodeJson(
                         Manifest.openRequired(objects, name, listingName, objects::readObject),
                         Listing.class,
                         objects.formatKey(listingName)),
-                listings::add);
-        CheckpointState state = earlier != null && knownCount > 0 ? earlier : new CheckpointState(name, manifest);
-        listings.forEach(listing -> listing.tables().forEach(state::applyEntry));
+                consumer);
+        listings.forEach(state::applyListing);
         state.applyManifest(name, manifest);
         return state;
+    }
+
+    private void applyListing(Listing listing) {
+        listing.tables().forEach(this::applyEntry);
     }
 
     private void applyEntry(Listing.Entry entry) {
@@ -208,7 +217,7 @@ final class CheckpointState {
 
     /** Returns what the commit of this checkpoint makes garbage, in time proportional to its objects. */
     GarbageObjects describeGarbage() {
-        return new GarbageObjects(getFirstRetainedName(), new HashSet<>(referencedNames), manifest.horizon());
+        return new GarbageObjects(name, getFirstRetainedName(), new HashSet<>(referencedNames), manifest.horizon());
     }
 
     /** Returns files that keep a mostly replaced pack from being deleted. */

@@ -34,7 +34,8 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
     @Override
     public DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException {
         List<ObjectName> names = new ArrayList<>(objects.listObjects());
-        if (!Set.copyOf(names).containsAll(garbage.referencedNames())) {
+        Set<ObjectName> storedNames = Set.copyOf(names);
+        if (!storedNames.containsAll(garbage.referencedNames())) {
             // An older checkpoint may be the only complete one, as after a copy of the store was put back.
             return new DeletionCandidates(List.of(), false);
         }
@@ -46,20 +47,30 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
                 .collect(Collectors.toCollection(HashSet::new));
         for (ObjectName name : names.reversed()) {
             if (name.kind() == ObjectName.Kind.CHECKPOINT && !uncoveredTimestamps.isEmpty()) {
-                retainIfCovering(name, uncoveredTimestamps, retainedNames);
+                retainIfCovering(name, storedNames, uncoveredTimestamps, retainedNames);
             }
         }
         return new DeletionCandidates(names, names.removeAll(retainedNames));
     }
 
-    /** Returns the newest checkpoint that holds the snapshot at {@code timestamp}, or null. */
+    /**
+     * Returns the newest checkpoint that holds the snapshot at {@code timestamp}, or null. One that lacks an object, like
+     * the late manifest of a deposed uploader, is returned only if no other is complete.
+     */
     public @Nullable ObjectName findCheckpoint(long timestamp) throws IOException {
         UnreadableFileException damage = null;
-        for (ObjectName name : objects.listObjects().reversed()) {
+        ObjectName incompleteName = null;
+        List<ObjectName> names = objects.listObjects();
+        Set<ObjectName> storedNames = Set.copyOf(names);
+        for (ObjectName name : names.reversed()) {
             try {
-                if (name.kind() == ObjectName.Kind.CHECKPOINT
-                        && Manifest.readManifest(objects, name).containsSnapshot(timestamp)) {
-                    return name;
+                Manifest manifest =
+                        name.kind() == ObjectName.Kind.CHECKPOINT ? Manifest.readManifest(objects, name) : null;
+                if (manifest != null && manifest.containsSnapshot(timestamp)) {
+                    if (storedNames.containsAll(listKnownReferences(name, manifest, storedNames))) {
+                        return name;
+                    }
+                    incompleteName = incompleteName == null ? name : incompleteName;
                 }
             } catch (NoSuchFileException _) {
                 // It was deleted after the listing, so no pin references it.
@@ -70,22 +81,35 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
         if (damage != null) {
             throw damage;
         }
-        return null;
+        return incompleteName;
     }
 
-    private void retainIfCovering(ObjectName name, Set<Long> uncoveredTimestamps, Set<ObjectName> retainedNames)
+    /** An incomplete checkpoint is kept too, because its object may be put back, but it covers no timestamp. */
+    private void retainIfCovering(
+            ObjectName name, Set<ObjectName> storedNames, Set<Long> uncoveredTimestamps, Set<ObjectName> retainedNames)
             throws IOException {
         try {
             Manifest manifest = Manifest.readManifest(objects, name);
             if (uncoveredTimestamps.stream().anyMatch(manifest::containsSnapshot)) {
-                retainedNames.addAll(
-                        CheckpointState.readCheckpoint(objects, name, null).getReferencedNames());
+                Set<ObjectName> referencedNames = listKnownReferences(name, manifest, storedNames);
+                retainedNames.addAll(referencedNames);
                 retainedNames.add(name);
-                uncoveredTimestamps.removeIf(manifest::containsSnapshot);
+                if (storedNames.containsAll(referencedNames)) {
+                    uncoveredTimestamps.removeIf(manifest::containsSnapshot);
+                }
             }
         } catch (NoSuchFileException _) {
             // An unreadable manifest fails the pass instead, because only this node's reads may be damaged.
         }
+    }
+
+    /** Returns the objects that a checkpoint references, or only its manifest's if a listing is not stored. */
+    private Set<ObjectName> listKnownReferences(ObjectName name, Manifest manifest, Set<ObjectName> storedNames)
+            throws IOException {
+        return storedNames.containsAll(manifest.listingObjects())
+                ? CheckpointState.readCheckpoint(objects, name, null).getReferencedNames()
+                : Stream.concat(manifest.listingObjects().stream(), manifest.deletionObjects().stream())
+                        .collect(Collectors.toSet());
     }
 
     public CheckpointContents describeCheckpoint(String checkpointName) throws IOException {

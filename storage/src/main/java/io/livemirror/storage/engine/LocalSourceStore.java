@@ -75,6 +75,10 @@ final class LocalSourceStore implements SourceStore {
         IoClass.MAINTENANCE.runAction(() -> checkpoints.restoreCheckpoint(checkpointName, withIndex));
     }
 
+    SourceTables getTables() {
+        return tables;
+    }
+
     @Override
     public void defineTable(TableSchema schema) {
         tables.defineTable(schema);
@@ -193,6 +197,10 @@ final class LocalSourceStore implements SourceStore {
         Pressure pressure = context.budget().getPressure();
         if (!pressure.isAtLeast(Pressure.HIGH)) {
             return false;
+        }
+        if (context.budget().isOverrun()) {
+            // Each store that went on would add another step's rows, and the buffers' owners need no log to free them.
+            return true;
         }
         long sealedBytes = 0;
         for (TableStore table : tables.getTables()) {

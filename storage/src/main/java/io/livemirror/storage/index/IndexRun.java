@@ -12,6 +12,7 @@ import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,6 +175,24 @@ public final class IndexRun implements AutoCloseable {
             low += startsAtOrBefore(low + half, code) ? half : 0;
         }
         return code <= summaries[low * LONGS_PER_SUMMARY] ? low : -1;
+    }
+
+    /** Passes the row id of each entry of {@code code} to {@code consumer}, and returns their number. */
+    public long forEachRowId(long code, LongConsumer consumer) {
+        long count = 0;
+        for (int index = findLastPartitionIndex(code); index >= 0 && partitions[index].maxCode >= code; index--) {
+            RunPartition partition = partitions[index];
+            PagedRange payload = payloads[index];
+            long codeOffset = partition.getCodeOffset(code);
+            int bounds = (int) payload.readLong(partition.getDirectoryOffset(partition.getBucket(code)));
+            int end = bounds >>> Short.SIZE;
+            for (int entry = partition.findFirstEntry(payload, PagedRange.NO_SLOT, bounds & 0xFFFF, end, codeOffset);
+                    entry < end && partition.readCodeOffset(payload, PagedRange.NO_SLOT, entry) == codeOffset;
+                    entry++, count++) {
+                consumer.accept(partition.readRowId(payload, PagedRange.NO_SLOT, entry));
+            }
+        }
+        return count;
     }
 
     /** Returns -1 if {@code left < right} and 0 otherwise, without a branch to mispredict. */

@@ -37,6 +37,8 @@ public final class RecentKeyTable implements AutoCloseable {
     private int pageCount;
     private long coveredEndRowId;
     private int shrinkCursor;
+    /** The removals since the last sweep began. */
+    private long removedCount;
 
     public RecentKeyTable(MemoryAccount account) {
         this.account = account;
@@ -49,7 +51,12 @@ public final class RecentKeyTable implements AutoCloseable {
     /** States that index runs cover the rows below {@code rowId}, whose entries may be dropped. */
     public void setCoveredEndRowId(long rowId) {
         coveredEndRowId = rowId;
+        startSweep();
+    }
+
+    private void startSweep() {
         shrinkCursor = 0;
+        removedCount = 0;
     }
 
     /** Returns a meaningless value that depends on the array lengths, on which {@link #touchDirectory} branches. */
@@ -120,7 +127,7 @@ public final class RecentKeyTable implements AutoCloseable {
     /** Adds an entry, which replaces that of {@code replacedRowId} if the table has one with the same code. */
     public void putEntry(long code, long rowId, long replacedRowId) {
         if (pageCount == 0) {
-            createFirstPage();
+            createFirstPage(1);
         }
         long hash = CodeHashes.computeHash(code);
         if (replacedRowId == NO_ROW || !replaceEntry(hash, replacedRowId, rowId)) {
@@ -135,6 +142,7 @@ public final class RecentKeyTable implements AutoCloseable {
     public void removeEntry(long code, long rowId) {
         if (pageCount > 0) {
             replaceEntry(CodeHashes.computeHash(code), rowId, NO_ROW);
+            removedCount++;
         }
     }
 
@@ -175,19 +183,46 @@ public final class RecentKeyTable implements AutoCloseable {
     }
 
     /**
-     * Merges sibling pages whose uncovered entries fit in one, visiting at most {@code maxPageCount} pages. Returns whether
-     * the sweep that began at the last {@link #setCoveredEndRowId} has pages left.
+     * Merges sibling pages whose uncovered entries fit in one, and shrinks or frees the last page, visiting at most {@code
+     * maxPageCount} pages. Returns whether the sweep has pages left. One begins at each {@link #setCoveredEndRowId}, and
+     * after removals of an eighth of the capacity.
      */
     public boolean shrinkPages(int maxPageCount) {
+        if (shrinkCursor >= addresses.length
+                && removedCount * 8 > (long) pageCount * bucketCount * KeyBuckets.ENTRY_COUNT) {
+            startSweep();
+        }
         for (int visitedCount = 0; visitedCount < maxPageCount && shrinkCursor < addresses.length; visitedCount++) {
+            if (pageCount == 1) {
+                shrinkOnlyPage();
+                shrinkCursor = addresses.length;
+                break;
+            }
             int pageIndex = getPageIndex(shrinkCursor);
             int spanShift = spanShifts[pageIndex];
             int siblingIndex = pageIndex ^ (1 << spanShift);
-            if (pageCount == 1 || spanShifts[siblingIndex] != spanShift || !mergePages(pageIndex, siblingIndex)) {
+            if (spanShifts[siblingIndex] != spanShift || !mergePages(pageIndex, siblingIndex)) {
                 shrinkCursor = pageIndex + (1 << spanShift);
             }
         }
         return shrinkCursor < addresses.length;
+    }
+
+    private void shrinkOnlyPage() {
+        PairArray entries = REBUILD_BUFFERS.get();
+        entries.clear();
+        collectUncoveredEntries(0, entries);
+        int neededCount = 1;
+        while (neededCount < bucketCount && exceedsLoad(entries.getSize(), neededCount, MERGE_LOAD_PERCENT)) {
+            neededCount *= 2;
+        }
+        if (entries.getSize() == 0) {
+            close();
+        } else if (neededCount < bucketCount) {
+            freePage(0);
+            createFirstPage(neededCount);
+            insertEntries(entries);
+        }
     }
 
     private boolean mergePages(int pageIndex, int siblingIndex) {
@@ -205,12 +240,12 @@ public final class RecentKeyTable implements AutoCloseable {
         return true;
     }
 
-    private void createFirstPage() {
+    private void createFirstPage(int firstBucketCount) {
         addresses = new long[1];
         entryCounts = new int[1];
         spanShifts = new byte[1];
         depth = 0;
-        bucketCount = 1;
+        bucketCount = firstBucketCount;
         allocatePage(0, 0);
     }
 
@@ -288,7 +323,11 @@ public final class RecentKeyTable implements AutoCloseable {
     }
 
     private boolean exceedsLoad(int entryCount, int loadPercent) {
-        return entryCount * 100 > bucketCount * KeyBuckets.ENTRY_COUNT * loadPercent;
+        return exceedsLoad(entryCount, bucketCount, loadPercent);
+    }
+
+    private static boolean exceedsLoad(int entryCount, int pageBucketCount, int loadPercent) {
+        return entryCount * 100 > pageBucketCount * KeyBuckets.ENTRY_COUNT * loadPercent;
     }
 
     private long getPageBytes() {

@@ -4,6 +4,7 @@ import io.livemirror.core.file.PagedRange;
 import io.livemirror.storage.memory.CacheLines;
 import io.livemirror.storage.memory.PairArray;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Looks up a batch of codes in all runs of a table. Each stage first computes addresses and then reads them in a loop
@@ -11,6 +12,9 @@ import java.util.Arrays;
  * For one thread.
  */
 public final class RunProber {
+    /** Bounds the entries that {@link #findBoundedEntries} lists for one code in one partition. */
+    public static final int MAX_LISTED_ENTRY_COUNT = 32;
+
     /** A range of this many entries is in about two cache lines. */
     private static final int MAX_SEARCHED_ENTRY_COUNT = 16;
 
@@ -41,12 +45,30 @@ public final class RunProber {
 
     private long[] filterMasks = {};
     private int candidateCount;
+    private int maxListedCount;
+    private final BitSet incompleteCodeIndexes = new BitSet();
 
     @SuppressWarnings("UnusedVariable") // See CacheLines.
     private long touchedBits;
 
     /** Adds a (code index, row id) pair to {@code matches} for each entry of one of {@code codes[indexes[0..count)]}. */
     public void findEntries(IndexRun[] runs, long[] codes, int[] indexes, int count, PairArray matches) {
+        probeRuns(runs, codes, indexes, count, Integer.MAX_VALUE, matches);
+    }
+
+    /**
+     * Like {@link #findEntries}, but lists only some entries of a code with many versions. Returns the indexes of those
+     * codes, for {@link IndexRun#forEachRowId}. The set is valid until the next call.
+     */
+    public BitSet findBoundedEntries(IndexRun[] runs, long[] codes, int[] indexes, int count, PairArray matches) {
+        probeRuns(runs, codes, indexes, count, MAX_LISTED_ENTRY_COUNT, matches);
+        return incompleteCodeIndexes;
+    }
+
+    private void probeRuns(
+            IndexRun[] runs, long[] codes, int[] indexes, int count, int maxEntryCount, PairArray matches) {
+        incompleteCodeIndexes.clear();
+        maxListedCount = maxEntryCount;
         if (count == 0 || runs.length == 0) {
             return;
         }
@@ -241,6 +263,9 @@ public final class RunProber {
     /** A bucket in one page is searched through that page's slot, which is then checked once. */
     private void collectMatches(IndexRun[] runs, long[] codes, PairArray matches) {
         for (int index = 0; index < candidateCount; index++) {
+            if (incompleteCodeIndexes.get(codeIndexes[index])) {
+                continue;
+            }
             RunPartition partition = getPartition(runs, index);
             long codeOffset = partition.getCodeOffset(codes[codeIndexes[index]]);
             long byteCount = partition.getEntryOffset(bucketBounds[index] >>> Short.SIZE) + Long.BYTES - offsets[index];
@@ -261,10 +286,15 @@ public final class RunProber {
         PagedRange payload = payloads[candidateIndex];
         int start = bucketBounds[candidateIndex] & 0xFFFF;
         int end = bucketBounds[candidateIndex] >>> Short.SIZE;
+        int listedCount = 0;
         for (int entryIndex = partition.findFirstEntry(
                         payload, slot, start, start + rangeLengths[candidateIndex], codeOffset);
                 entryIndex < end && partition.readCodeOffset(payload, slot, entryIndex) == codeOffset;
                 entryIndex++) {
+            if (listedCount++ == maxListedCount) {
+                incompleteCodeIndexes.set(codeIndexes[candidateIndex]);
+                return;
+            }
             matches.addPair(codeIndexes[candidateIndex], partition.readRowId(payload, slot, entryIndex));
         }
     }

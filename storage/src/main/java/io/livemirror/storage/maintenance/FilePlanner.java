@@ -4,7 +4,6 @@ import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
-import io.livemirror.storage.snapshot.TableEpoch;
 import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,9 +68,14 @@ public final class FilePlanner {
 
     /** Divides the sealed, unreserved ones of the ordered row groups {@code pending} into the inputs of files. */
     public List<List<RowGroup>> planFlushes(List<RowGroup> pending) {
+        return planFlushes(pending, Integer.MAX_VALUE);
+    }
+
+    /** Returns the first {@code maxPlanCount} results of {@link #planFlushes(List)}. */
+    public List<List<RowGroup>> planFlushes(List<RowGroup> pending, int maxPlanCount) {
         List<List<RowGroup>> plans = new ArrayList<>();
         int previousEnd = 0;
-        for (int position = 0; position < pending.size(); ) {
+        for (int position = 0; position < pending.size() && plans.size() < maxPlanCount; ) {
             int index = groups.findIndex(pending.get(position++));
             if (!getInput(index).isAvailable) {
                 continue;
@@ -229,12 +233,7 @@ public final class FilePlanner {
 
     /** Returns whether a truncation separates the row group at {@code index} from the previous one. */
     private boolean startsEpoch(int index) {
-        for (TableEpoch epoch : table.getVersion().epochs()) {
-            if (epoch.floorRowId() > groups.getGroup(index - 1).getFirstRowId()
-                    && epoch.floorRowId() <= groups.getGroup(index).getFirstRowId()) {
-                return true;
-            }
-        }
-        return false;
+        return table.getVersion().findNextFloor(groups.getGroup(index - 1).getFirstRowId())
+                <= groups.getGroup(index).getFirstRowId();
     }
 }

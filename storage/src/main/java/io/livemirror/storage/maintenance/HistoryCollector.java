@@ -78,6 +78,7 @@ final class HistoryCollector {
      */
     int collectTable(TableStore table, int dueGroupCount, long checkpointTimestamp) {
         dropExpiredEpochs(table);
+        table.getDeadVersions().expireEntries();
         table.getTimeline().trimEntries(horizon, pins.listTimestamps(horizon, 0, Long.MAX_VALUE));
         removeTruncatedGroups(table);
         GroupTracker tracker = table.getTracker();
@@ -157,7 +158,7 @@ final class HistoryCollector {
 
     private void dropExpiredEpochs(TableStore table) {
         List<TableEpoch> epochs = table.getVersion().epochs();
-        int firstIndex = epochs.lastIndexOf(table.getVersion().findEpoch(horizon));
+        int firstIndex = table.getVersion().findEpochIndex(horizon);
         if (firstIndex > 0) {
             table.setEpochs(epochs.subList(firstIndex, epochs.size()));
         }

@@ -1,6 +1,7 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.storage.index.IndexRun;
+import io.livemirror.storage.memory.MemoryBudget.Pressure;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableVersion;
@@ -11,16 +12,26 @@ import java.util.List;
 public final class IndexPlanner {
     public static final long NO_BUILD = -1;
 
-    /** Bounds the heap that sorting takes: 32 bytes per row, for this many rows and one more row group. */
+    /** Bounds the heap that sorting takes: 32 bytes per stored row, for this many rows or one row group. */
     private static final int MAX_BUILD_ROW_COUNT = 1 << 19;
     /** A run is merged with the newer ones once they have this many times its entries, so about four merge at once. */
     private static final double MERGE_RATIO = 2.5;
 
     private IndexPlanner() {}
 
-    /** Returns the end row id of the next run, if at least {@code minRowCount} live rows of files are not covered. */
+    /** Returns how many live rows outside runs a table may have at {@code indexPressure}. */
+    public static int computeMinRowCount(int runRowCount, Pressure indexPressure) {
+        return Math.max(1, runRowCount >> (indexPressure.ordinal() * indexPressure.ordinal()));
+    }
+
+    /**
+     * Returns the end row id of the next run, if files have at least {@code minRowCount} live rows that are not covered, or
+     * more stored rows than one build sorts. A run has every version above the horizon, so dead rows count towards its size.
+     */
     public static long planBuild(TableVersion table, int minRowCount) {
-        long rowCount = 0;
+        long maxStoredCount = Math.max(minRowCount, MAX_BUILD_ROW_COUNT);
+        long storedCount = 0;
+        long liveCount = 0;
         long endRowId = NO_BUILD;
         RowGroupList groups = table.groups();
         for (int index = groups.findFloorIndex(table.coveredEndRowId()); index < groups.getSize(); index++) {
@@ -28,17 +39,23 @@ public final class IndexPlanner {
             if (group.getEndRowId() <= table.coveredEndRowId()) {
                 continue;
             }
-            if (group.isInMemory() || rowCount >= Math.max(minRowCount, MAX_BUILD_ROW_COUNT)) {
+            if (group.isInMemory()) {
                 break;
             }
-            long firstIndex =
-                    group.getRowIds().countRowsBefore(Math.max(table.coveredEndRowId(), group.getFirstRowId()));
-            rowCount += (group.getEndRowIndex() - firstIndex)
-                    * group.getLiveRowCount()
-                    / Math.max(1, group.getStoredRowCount());
+            long uncoveredCount = countRowsFrom(group, table.coveredEndRowId());
+            if (storedCount > 0 && storedCount + uncoveredCount > maxStoredCount) {
+                return endRowId;
+            }
+            storedCount += uncoveredCount;
+            liveCount += uncoveredCount * group.getLiveRowCount() / Math.max(1, group.getStoredRowCount());
             endRowId = group.getEndRowId();
         }
-        return rowCount >= minRowCount ? endRowId : NO_BUILD;
+        return liveCount >= minRowCount ? endRowId : NO_BUILD;
+    }
+
+    /** Returns the number of stored rows of a sealed {@code group} from {@code firstRowId}, live or not. */
+    static int countRowsFrom(RowGroup group, long firstRowId) {
+        return group.getEndRowIndex() - group.countRowsBefore(Math.max(firstRowId, group.getFirstRowId()));
     }
 
     /** Returns the runs from {@code firstRowId} to merge into one, or none. */

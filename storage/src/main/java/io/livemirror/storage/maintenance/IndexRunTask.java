@@ -60,11 +60,13 @@ public final class IndexRunTask implements Task {
         long firstRowId = table.getVersion().coveredEndRowId();
         List<RowGroup> groups = table.getVersion().groups().findOverlapping(firstRowId, endRowId);
         KeyCoder coder = table.getVersion().keyCoder();
-        int expectedCount = groups.stream().mapToInt(RowGroup::getLiveRowCount).sum();
+        int maxEntryCount = groups.stream()
+                .mapToInt(group -> IndexPlanner.countRowsFrom(group, firstRowId))
+                .sum();
         return createWrite(context, table, firstRowId, endRowId, null, destination, (writer, timestamp) -> {
             SORT_PERMITS.acquireUninterruptibly();
             try {
-                PairArray entries = new PairArray(expectedCount + expectedCount / 4);
+                PairArray entries = new PairArray(maxEntryCount);
                 for (RowGroup group : groups) {
                     try (RowSelection selection = group.selectUndeletedRows(timestamp, firstRowId)) {
                         coder.collectEntries(selection, entries);

@@ -120,7 +120,7 @@ final class TableMaintenance {
             if (!isCheckpointWaiting && flushSlot.isReady(nowNanos)) {
                 startFlush(term, pressure, nowNanos);
             }
-            startIndexJobs(new IndexRunTask.Destination(context.role(), term), pressure, nowNanos);
+            startIndexJobs(new IndexRunTask.Destination(context.role(), term), nowNanos);
             startRewrite(term, nowNanos);
         }
         if (pressure.isAtLeast(Pressure.HIGH)) {
@@ -203,7 +203,7 @@ final class TableMaintenance {
     }
 
     private @Nullable Task planFlush(List<RowGroup> pending, @Nullable UploadTerm term) {
-        List<List<RowGroup>> plans = createPlanner().planFlushes(pending);
+        List<List<RowGroup>> plans = createPlanner().planFlushes(pending, 1);
         return plans.isEmpty() ? null : new FileWriteTask(source, table, plans.getFirst(), context.role(), term);
     }
 
@@ -220,21 +220,22 @@ final class TableMaintenance {
             localFlushSlot.submitTask(planFlush(buffers, null));
         }
         if ((isFollower || indexSlot.hasFailed()) && !indexSlot.isRunning() && localIndexSlot.isReady(nowNanos)) {
-            localIndexSlot.submitTask(planIndexBuild(IndexRunTask.Destination.LOCAL, pressure));
+            localIndexSlot.submitTask(planIndexBuild(IndexRunTask.Destination.LOCAL));
         }
     }
 
-    private @Nullable Task planIndexBuild(IndexRunTask.Destination destination, Pressure pressure) {
-        int minRowCount = Math.max(1, configuration.indexRunRowCount() >> (pressure.ordinal() * pressure.ordinal()));
+    private @Nullable Task planIndexBuild(IndexRunTask.Destination destination) {
+        int minRowCount = IndexPlanner.computeMinRowCount(
+                configuration.indexRunRowCount(), source.budget().getIndexPressure());
         long endRowId = IndexPlanner.planBuild(table.getVersion(), minRowCount);
         return endRowId == IndexPlanner.NO_BUILD
                 ? null
                 : IndexRunTask.createBuild(source, table, endRowId, destination);
     }
 
-    private void startIndexJobs(IndexRunTask.Destination destination, Pressure pressure, long nowNanos) {
+    private void startIndexJobs(IndexRunTask.Destination destination, long nowNanos) {
         if (indexSlot.isReady(nowNanos) && !localIndexSlot.isRunning()) {
-            indexSlot.submitTask(planIndexBuild(destination, pressure));
+            indexSlot.submitTask(planIndexBuild(destination));
         }
         if (table.getVersion().runs().length == 0 || !indexMergeSlot.isReady(nowNanos)) {
             return;

@@ -15,6 +15,12 @@ public final class MemoryBudget implements AutoCloseable {
     /** They and the buffer pool may use this share. The rest is for output buffers, and the batches before a pause. */
     private static final double POOLED_SHARE = 0.9;
 
+    /** Above this multiple of their limits, write buffers pause even the stores that have none. */
+    private static final double MAX_OVERRUN_FRACTION = 1.25;
+
+    private static final double MEDIUM_FRACTION = 0.65;
+    private static final double HIGH_FRACTION = 0.85;
+
     private static final long MAX_RESERVE_BYTES = 64 << 20;
 
     private final long limitBytes;
@@ -83,14 +89,43 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     public Pressure getPressure() {
-        long heapBytes = bufferHeapAccount.getUsedBytes();
-        long totalBytes = heapBytes + bufferAccount.getUsedBytes() + indexAccount.getUsedBytes();
-        double fraction =
-                Math.max(totalBytes / ACCOUNTED_SHARE / limitBytes, (double) heapBytes / bufferHeapLimitBytes);
+        return toPressure(
+                Math.max(computeFraction(getBufferBytes() + indexAccount.getUsedBytes()), computeHeapFraction()));
+    }
+
+    /**
+     * Returns how urgently keys should move from hash tables to runs. That frees no heap. Hash tables that raise the pressure
+     * by themselves belong to many small tables, which only the smallest runs take.
+     */
+    public Pressure getIndexPressure() {
+        long indexBytes = indexAccount.getUsedBytes();
+        return computeFraction(indexBytes) > MEDIUM_FRACTION
+                ? Pressure.EXHAUSTED
+                : toPressure(computeFraction(getBufferBytes() + indexBytes));
+    }
+
+    /** Returns whether write buffers alone are so far above their limits that no store may add one. */
+    public boolean isOverrun() {
+        return Math.max(computeFraction(getBufferBytes()), computeHeapFraction()) >= MAX_OVERRUN_FRACTION;
+    }
+
+    private long getBufferBytes() {
+        return bufferAccount.getUsedBytes() + bufferHeapAccount.getUsedBytes();
+    }
+
+    private double computeFraction(long byteCount) {
+        return byteCount / ACCOUNTED_SHARE / limitBytes;
+    }
+
+    private double computeHeapFraction() {
+        return (double) bufferHeapAccount.getUsedBytes() / bufferHeapLimitBytes;
+    }
+
+    private static Pressure toPressure(double fraction) {
         if (fraction >= 1) {
             return Pressure.EXHAUSTED;
         }
-        return fraction > 0.85 ? Pressure.HIGH : fraction > 0.65 ? Pressure.MEDIUM : Pressure.LOW;
+        return fraction > HIGH_FRACTION ? Pressure.HIGH : fraction > MEDIUM_FRACTION ? Pressure.MEDIUM : Pressure.LOW;
     }
 
     /**
@@ -136,10 +171,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     public MemoryUsage getUsage() {
         return new MemoryUsage(
-                limitBytes,
-                bufferAccount.getUsedBytes() + bufferHeapAccount.getUsedBytes(),
-                indexAccount.getUsedBytes(),
-                historyAccount.getUsedBytes());
+                limitBytes, getBufferBytes(), indexAccount.getUsedBytes(), historyAccount.getUsedBytes());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.livemirror.storage.prefetch;
 
 import io.livemirror.storage.index.ColdRunSearch;
+import io.livemirror.storage.index.RunProber;
 import io.livemirror.storage.memory.PageLoader;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.TableVersion;
@@ -24,6 +25,7 @@ final class KeyLookup {
 
     private @Nullable RowGroup group;
     private long rowId;
+    private int deadEntryCount;
     private int rowIndex = -1;
 
     KeyLookup(TableVersion table, long code, boolean expectsRow, int newRowIndex) {
@@ -52,7 +54,7 @@ final class KeyLookup {
                 return true;
             }
             group = null;
-            if (endsAtFirstEntry) {
+            if (endsAtFirstEntry || ++deadEntryCount == RunProber.MAX_LISTED_ENTRY_COUNT) {
                 return true;
             }
         }

@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** Rows in memory. Full blocks are encoded into pooled pages, so a buffer of fewer rows than a block takes no page. */
 public final class WriteBuffer extends RowData implements RowReader {
     /** Heap use is reported in steps of this size, which keeps a shared counter off the path of most appends. */
-    private static final int HEAP_ACCOUNTING_STEP_BYTES = 1 << 13;
+    private static final int HEAP_ACCOUNTING_STEP_BYTES = 1 << 12;
+    /** The buffer's own objects, and its row group with the bitmap of a full buffer. */
+    private static final int FIXED_HEAP_BYTES = 5 << 10;
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final long MAX_BYTES = 16 << 20;
-    private static final long MAX_HEAP_BYTES = 8 << 20;
+    private static final long MAX_UNENCODED_BYTES = 8 << 20;
 
     private final TableSchema schema;
     private final MemoryAccount account;
@@ -52,6 +54,7 @@ public final class WriteBuffer extends RowData implements RowReader {
                 .map(column ->
                         new AppendableColumn(column.type(), (size, _) -> allocateBlock(size), this::hasOneReference))
                 .toArray(AppendableColumn[]::new);
+        accountHeap();
     }
 
     /** Appends {@code count} rows, taking those of each column from its vector at its offset. */
@@ -91,12 +94,32 @@ public final class WriteBuffer extends RowData implements RowReader {
         for (AppendableColumn column : columns) {
             maxOwnRowBytes += column.getMaxByteLength();
         }
-        long heapBytes =
-                Math.ceilDiv(totalBytes - encodedBytes, HEAP_ACCOUNTING_STEP_BYTES) * HEAP_ACCOUNTING_STEP_BYTES;
+        accountHeap();
+    }
+
+    /** Counts what has been allocated, which for few rows in many columns is hundreds of times their values. */
+    private void accountHeap() {
+        long allocatedBytes = FIXED_HEAP_BYTES;
+        for (AppendableColumn column : columns) {
+            allocatedBytes += column.getHeapBytes();
+        }
+        long heapBytes = Math.ceilDiv(allocatedBytes, HEAP_ACCOUNTING_STEP_BYTES) * HEAP_ACCOUNTING_STEP_BYTES;
         if (heapBytes != accountedHeapBytes) {
             heapAccount.addHeapBytes(heapBytes - accountedHeapBytes);
             accountedHeapBytes = heapBytes;
         }
+    }
+
+    /** Frees the arrays that only further rows would use. */
+    public void releaseAppendArrays() {
+        for (AppendableColumn column : columns) {
+            column.releaseAppendArrays();
+        }
+        accountHeap();
+    }
+
+    public long getHeapBytes() {
+        return accountedHeapBytes;
     }
 
     private MemorySegment allocateBlock(long size) {
@@ -125,7 +148,7 @@ public final class WriteBuffer extends RowData implements RowReader {
     }
 
     public boolean hasReachedByteLimit() {
-        return byteSize >= MAX_BYTES || accountedHeapBytes >= MAX_HEAP_BYTES;
+        return byteSize >= MAX_BYTES || byteSize - encodedBytes >= MAX_UNENCODED_BYTES;
     }
 
     public TableSchema getSchema() {

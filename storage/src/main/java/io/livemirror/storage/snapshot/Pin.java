@@ -8,6 +8,7 @@ import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.TableHistory;
 import io.livemirror.storage.TableState;
+import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.index.RunProber;
 import io.livemirror.storage.memory.PairArray;
@@ -15,12 +16,14 @@ import io.livemirror.storage.memory.ReferenceCounted;
 import io.livemirror.storage.rowgroup.RowGroup;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -109,13 +112,23 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
         long[] codes = new long[keys.rowCount()];
         coder.computeCodes(coder.normalizeKeys(keys.columns(), codes.length), 0, codes.length, codes, 0);
         PairArray matches = new PairArray(codes.length);
-        new RunProber().findEntries(table.runs(), codes, Vectors.createRange(0, codes.length), codes.length, matches);
+        BitSet hotCodeIndexes = new RunProber()
+                .findBoundedEntries(table.runs(), codes, Vectors.createRange(0, codes.length), codes.length, matches);
         Set<RowGroup> matchedGroups = new TreeSet<>(RowGroupList.ORDER);
         matchedGroups.addAll(table.groups().findOverlapping(table.coveredEndRowId(), Long.MAX_VALUE));
-        for (int index = 0; index < matches.getSize(); index++) {
-            RowGroup group = table.groups().findGroup(matches.getValue(index));
-            if (group != null && group.getRowIds().findRowIndex(matches.getValue(index)) >= 0) {
+        long endRowId = table.timeline().findEndRowId(timestamp);
+        LongConsumer matcher = rowId -> {
+            RowGroup group = rowId < endRowId ? table.groups().findGroup(rowId) : null;
+            if (group != null && group.getRowIds().findRowIndex(rowId) >= 0) {
                 matchedGroups.add(group);
+            }
+        };
+        for (int index = 0; index < matches.getSize(); index++) {
+            matcher.accept(matches.getValue(index));
+        }
+        for (IndexRun run : table.runs()) {
+            if (run.getFirstRowId() < endRowId) {
+                hotCodeIndexes.stream().forEach(codeIndex -> run.forEachRowId(codes[codeIndex], matcher));
             }
         }
         return createViews(table, matchedGroups);

@@ -63,7 +63,7 @@ final class ChangeReplayer {
     long applyChanges(
             SourceContext context, Progress progress, long[] timestamps, long maxBytes, AtomicLong anomalyCount) {
         TableReplay replay = new TableReplay(context, progress, timestamps);
-        while (!progress.isComplete() && replay.addedBytes < maxBytes) {
+        while (!progress.isComplete() && replay.getUsedBytes() < maxBytes) {
             if (progress.changes.operations()[progress.changeIndex] > Operation.DELETE) {
                 replay.applyTableOperation(progress.changeIndex++);
             } else {
@@ -76,7 +76,7 @@ final class ChangeReplayer {
         if (replay.anomalyCount > 0) {
             anomalyCount.addAndGet(replay.anomalyCount);
         }
-        return replay.addedBytes;
+        return replay.getUsedBytes();
     }
 
     /** One step through one {@link TableChanges}. */
@@ -93,6 +93,8 @@ final class ChangeReplayer {
         private int sliceEndIndex;
         private int anomalyCount;
         private long addedBytes;
+        /** The growth of the write buffers' arrays, which a first row makes far larger than its values. */
+        private long allocatedBytes;
 
         TableReplay(SourceContext context, Progress progress, long[] timestamps) {
             this.context = context;
@@ -103,6 +105,10 @@ final class ChangeReplayer {
             timeline = table.getTimeline();
             probes = progress.probes;
             probes.setCodes(codes);
+        }
+
+        long getUsedBytes() {
+            return Math.max(addedBytes, allocatedBytes);
         }
 
         void applyTableOperation(int changeIndex) {
@@ -354,7 +360,9 @@ final class ChangeReplayer {
             }
             WriteBuffer buffer =
                     (WriteBuffer) Objects.requireNonNull(activeGroup).getData();
+            long previousHeapBytes = buffer.getRowCount() == 0 ? 0 : buffer.getHeapBytes();
             buffer.appendRows(vectors, offsets, probes.getRowCount());
+            allocatedBytes += Math.max(0, buffer.getHeapBytes() - previousHeapBytes);
             timeline.setNextRowId(sliceFirstRowId + probes.getRowCount());
         }
     }

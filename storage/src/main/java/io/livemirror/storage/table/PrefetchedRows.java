@@ -1,7 +1,6 @@
 package io.livemirror.storage.table;
 
 import io.livemirror.storage.index.RecentKeyTable;
-import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.TableVersion;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -16,11 +15,6 @@ public final class PrefetchedRows {
     /** Returns a live row of {@code table} with {@code code}, or {@link RecentKeyTable#NO_ROW} if only the runs can tell. */
     long findLiveRowId(TableVersion table, long code) {
         Long rowId = rowIdsByCode.get(code);
-        if (rowId == null || rowId < table.epochs().getLast().floorRowId()) {
-            return RecentKeyTable.NO_ROW;
-        }
-        RowGroup group = table.groups().findGroup(rowId);
-        int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
-        return group != null && rowIndex >= 0 && group.isLive(rowIndex) ? rowId : RecentKeyTable.NO_ROW;
+        return rowId != null && table.isLive(rowId) ? rowId : RecentKeyTable.NO_ROW;
     }
 }

@@ -10,6 +10,9 @@ import io.livemirror.storage.rowgroup.ValueGatherer;
 import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableVersion;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,9 @@ final class RowLocator {
     private final long[] recentRowIds;
 
     private final int[] missedProbeIndexes;
+    /** The probes whose codes have too many versions in the runs to be listed. */
+    private final BitSet hotProbeIndexes = new BitSet();
+
     private final @Nullable RowGroup[] groups;
     private final int[] rowIndexes;
     private final long[] rowIds;
@@ -79,12 +85,40 @@ final class RowLocator {
         if (prefetched != null) {
             missedCount = collectPrefetchedCandidates(prefetched, version, probes, missedCount);
         }
-        runProber.findEntries(version.runs(), probes.getCodes(), missedProbeIndexes, missedCount, candidates);
+        collectRunCandidates(table, probes, missedCount);
         if (resolveCandidates(version, probes)) {
             table.recordReplayedColumns(version.keyCoder().getColumns());
         }
         if (probes.hasHashedCodes()) {
-            locateCollidingKeys(version, probes);
+            locateCollidingKeys(table, probes);
+        }
+    }
+
+    /** Searches the runs for the first {@code missedCount} of {@code missedProbeIndexes}. */
+    private void collectRunCandidates(TableStore table, KeyProbes probes, int missedCount) {
+        TableVersion version = table.getVersion();
+        DeadVersionCache deadVersions = table.getDeadVersions();
+        long[] codes = probes.getCodes();
+        hotProbeIndexes.clear();
+        int batchedCount = deadVersions.isEmpty() ? missedCount : 0;
+        for (int index = batchedCount; index < missedCount; index++) {
+            int probeIndex = missedProbeIndexes[index];
+            if (deadVersions.containsCode(codes[probeIndex])) {
+                hotProbeIndexes.set(probeIndex);
+            } else {
+                missedProbeIndexes[batchedCount++] = probeIndex;
+            }
+        }
+        hotProbeIndexes.or(
+                runProber.findBoundedEntries(version.runs(), codes, missedProbeIndexes, batchedCount, candidates));
+        if (!hotProbeIndexes.isEmpty()) {
+            Map<Long, long[]> rowIdsByCode = new HashMap<>();
+            hotProbeIndexes.stream().forEach(probeIndex -> {
+                for (long rowId : rowIdsByCode.computeIfAbsent(
+                        codes[probeIndex], code -> deadVersions.findLiveRowIds(version, code))) {
+                    candidates.addPair(probeIndex, rowId);
+                }
+            });
         }
     }
 
@@ -128,7 +162,7 @@ final class RowLocator {
     }
 
     /** Searches the runs for the keys whose matches in the hash table all belonged to other keys. */
-    private void locateCollidingKeys(TableVersion version, KeyProbes probes) {
+    private void locateCollidingKeys(TableStore table, KeyProbes probes) {
         int missedCount = 0;
         for (int probeIndex = 0; probeIndex < probes.getProbeCount(); probeIndex++) {
             if (groups[probeIndex] == null && recentRowIds[probeIndex] != RecentKeyTable.NO_ROW) {
@@ -136,8 +170,8 @@ final class RowLocator {
             }
         }
         candidates.clear();
-        runProber.findEntries(version.runs(), probes.getCodes(), missedProbeIndexes, missedCount, candidates);
-        resolveCandidates(version, probes);
+        collectRunCandidates(table, probes, missedCount);
+        resolveCandidates(table.getVersion(), probes);
     }
 
     /** Keeps the candidates that are live and have the full key. A key has at most one. Returns whether it has read stored keys. */

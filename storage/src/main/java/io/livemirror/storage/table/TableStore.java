@@ -45,6 +45,7 @@ public final class TableStore {
     private @Nullable PrefetchedRows prefetchedRows;
     private final InsertionTimeline timeline = new InsertionTimeline();
     private final RecentKeyTable recentKeys;
+    private final DeadVersionCache deadVersions;
     private final TableCounters counters = new TableCounters();
     private final RecentChanges changes = new RecentChanges();
     private final GroupTracker tracker = new GroupTracker(changes.getDeletions());
@@ -62,6 +63,7 @@ public final class TableStore {
         this.schema = schema;
         id = schema.id();
         recentKeys = new RecentKeyTable(context.budget().getIndexAccount());
+        deadVersions = new DeadVersionCache(context);
         KeyCoder coder = new KeyCoder(schema, context.configuration().keyHashBits());
         version = new TableVersion(
                 RowGroupList.EMPTY, new IndexRun[0], 0, List.of(TableEpoch.INITIAL), timeline, changes, coder);
@@ -123,6 +125,10 @@ public final class TableStore {
 
     public RecentKeyTable getRecentKeys() {
         return recentKeys;
+    }
+
+    public DeadVersionCache getDeadVersions() {
+        return deadVersions;
     }
 
     public long getNextRowId() {
@@ -224,6 +230,9 @@ public final class TableStore {
         RowGroup last = version.groups().getLast();
         if (last != null) {
             last.sealAt(getNextRowId());
+            if (last.getData() instanceof WriteBuffer buffer) {
+                buffer.releaseAppendArrays();
+            }
         }
     }
 
@@ -434,6 +443,7 @@ public final class TableStore {
     void close(long endVersionNumber) {
         isClosed = true;
         changes.cancelRequests();
+        deadVersions.clearEntries();
         incompleteRuns.discardRuns(_ -> true);
         context.snapshots().endCorruption(id);
         List<RowGroup> groups = version.groups().listGroups();

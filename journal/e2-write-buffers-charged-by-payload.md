@@ -1,0 +1,25 @@
+# E2 and E7: write buffers were charged for their values, not their arrays
+
+**Found by** independent tests of storage and of its limits, with `tools/repro/storage/many_wide_tables.py`,
+`tools/repro/stress/wide_tables_exhaust_heap.py` and `tools/repro/storage/write_buffer_heap_in_store_outage.py`.
+
+**Symptom.** 3,600 rows in 1,200 tables of 100 columns stopped three nodes, again after each restart (E2). In an S3 outage, a follower
+ran out of heap with 20 MiB of write buffers on its books (E7).
+
+**Cause.** A column's first row allocates about 1.7 KB and was charged 8 bytes. An encoded block left its arrays and its dictionary on the
+heap, and was charged nothing.
+
+**Fix.**
+
+- `AppendableColumn.getHeapBytes` counts the capacity of its arrays, its dictionary and its objects, and a write buffer is charged that.
+- Sealing a buffer frees the arrays that only further rows would use.
+- A replay step ends after 2 MiB of allocation as well as of values, so replay can pause inside a batch that touches many tables.
+- A store without buffers used to go on at any pressure, so each source could add a step. At 125% of the limit all stores pause.
+- A shortage of heap no longer makes index runs smaller, which frees none.
+
+**Rejected.** Smaller first arrays: kernels need 64 spare elements, so that saves under half and bounds nothing.
+
+**Test.** `ManyTablesMemoryTest`.
+
+**Cost.** An append sums its columns' array lengths. Writes to more columns than fit the heap's share wait for flushes, which write one small
+file per table.

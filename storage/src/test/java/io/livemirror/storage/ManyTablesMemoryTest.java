@@ -1,0 +1,131 @@
+package io.livemirror.storage;
+
+import static io.livemirror.storage.fixture.ReplicaPair.createKey;
+import static io.livemirror.storage.fixture.ReplicaPair.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.storage.fixture.ReplicaPair;
+import io.livemirror.storage.fixture.ReplicaPairTest;
+import io.livemirror.storage.fixture.TestReplica;
+import io.livemirror.storage.fixture.TestSchemas;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The budget counts what tables allocate, and they can give all of it back. */
+class ManyTablesMemoryTest extends ReplicaPairTest {
+    private static final long LIMIT_BYTES = 4 << 20;
+    private static final int COLUMN_COUNT = 100;
+    /** The arrays of a column with one row have 128 elements of 8 bytes. */
+    private static final int MIN_COLUMN_BYTES = 1024;
+
+    @Override
+    protected long getMemoryLimitBytes() {
+        return LIMIT_BYTES;
+    }
+
+    @Test
+    void chargesTheArraysOfWideTablesAndPausesWithinABatch() {
+        List<TableSchema> schemas =
+                IntStream.range(2, 42).mapToObj(this::defineWideTable).toList();
+        pair.finishWork(Duration.ZERO);
+        long[] firstStepBytes = {0};
+        long timestamp =
+                source.commitChanges(() -> schemas.forEach(schema -> source.insertRow(schema.id(), createWideRow())));
+        source.setStepListener(
+                () -> firstStepBytes[0] = firstStepBytes[0] > 0 ? firstStepBytes[0] : getBufferBytes(pair.follower));
+
+        pair.follower.replayAll();
+
+        assertThat(getBufferBytes(pair.follower))
+                .isGreaterThan((long) schemas.size() * COLUMN_COUNT * MIN_COLUMN_BYTES);
+        assertThat(firstStepBytes[0]).isBetween(1L << 20, 3L << 20);
+        assertThat(pair.follower.getStore().isOverloaded()).isTrue();
+        pair.finishWork(Duration.ofMillis(100));
+        pair.finishWork(Duration.ofMillis(100));
+        for (TestReplica replica : pair.replicas) {
+            assertThat(replica.getStore().isOverloaded()).isFalse();
+            try (SnapshotPin pin = pair.pinSnapshot(replica, timestamp)) {
+                schemas.forEach(schema -> source.assertSnapshot(pin, schema));
+            }
+        }
+    }
+
+    @Test
+    void pausesAStoreWithoutBuffersOnceOthersHaveOverrunTheBudget() throws Exception {
+        List<TableSchema> schemas =
+                IntStream.range(2, 42).mapToObj(this::defineWideTable).toList();
+        try (SourceStore other = pair.follower.engine.openStore(8, null, StoreListener.NONE)) {
+            pair.commitChanges(() -> schemas.forEach(schema -> source.insertRow(schema.id(), createWideRow())));
+            assertThat(other.isOverloaded()).isTrue();
+
+            pair.follower.finishWork(Duration.ofMillis(100));
+
+            assertThat(other.isOverloaded()).isFalse();
+        }
+    }
+
+    @Test
+    void chargesTheArraysOfAnEncodedBlockUntilItsBufferIsSealed() {
+        String value = "x".repeat(200);
+        pair.commitChanges(() -> IntStream.range(0, ReplicaPair.BUFFER_ROW_COUNT)
+                .forEach(key -> source.insertRow(TABLE_ID, createRow(key, value))));
+        long blockBytes = 2048L * value.length();
+        assertThat(getBufferBytes(pair.follower)).isGreaterThan(blockBytes);
+
+        pair.insertKeys(IntStream.of(-1));
+
+        assertThat(getBufferBytes(pair.follower)).isLessThan(blockBytes / 2);
+        pair.assertSnapshot(pair.getWatermark());
+    }
+
+    @Test
+    void freesTheHashTablesOfManySmallTables() {
+        for (int tableId = 2; tableId < 62; tableId++) {
+            int id = tableId;
+            source.defineTable(TestSchemas.createSchema(id, DataType.BIGINT));
+            pair.commitChanges(() ->
+                    IntStream.range(0, 1600).forEach(key -> source.insertRow(id, createRow(key, "created"))));
+            pair.advanceHorizons();
+            pair.commitCheckpoint();
+            pair.finishWork(Duration.ofMillis(100));
+        }
+        pair.finishDelayedWork();
+
+        for (TestReplica replica : pair.replicas) {
+            assertThat(replica.engine.getMemoryUsage().primaryIndexBytes()).isLessThan(LIMIT_BYTES * 2 / 3);
+        }
+        long timestamp =
+                pair.commitChanges(() -> IntStream.range(2, 62).forEach(id -> source.deleteRow(id, createKey(id))));
+        try (SnapshotPin pin = pair.pinSnapshot(pair.follower, timestamp)) {
+            IntStream.range(2, 62).forEach(id -> source.assertSnapshot(pin, source.getSchema(id)));
+        }
+        pair.follower.restartStore();
+        assertThat(pair.follower.engine.getMemoryUsage().primaryIndexBytes()).isLessThan(LIMIT_BYTES * 2 / 3);
+    }
+
+    private static long getBufferBytes(TestReplica replica) {
+        return replica.engine.getMemoryUsage().writeBufferBytes();
+    }
+
+    private TableSchema defineWideTable(int tableId) {
+        List<ColumnSchema> columns = IntStream.rangeClosed(1, COLUMN_COUNT)
+                .mapToObj(id -> new ColumnSchema(id, "column_" + id, DataType.BIGINT, id > 1, null))
+                .toList();
+        TableSchema schema = new TableSchema(tableId, 1, "public", "table_" + tableId, columns, List.of(1));
+        source.defineTable(schema);
+        return schema;
+    }
+
+    private static Map<Integer, String> createWideRow() {
+        Map<Integer, String> row = new HashMap<>();
+        IntStream.rangeClosed(1, COLUMN_COUNT).forEach(id -> row.put(id, Integer.toString(id)));
+        return row;
+    }
+}
