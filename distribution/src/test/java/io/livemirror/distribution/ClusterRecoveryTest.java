@@ -81,8 +81,9 @@ class ClusterRecoveryTest {
         assertThat(recoverSources(3).requireFailure()).contains("--lost-nodes 1,2");
 
         cluster.getProcesses().startNode(2);
-        assertThat(recoverSources(3).requireSuccess())
-                .contains("from the log of node 2", "No saved transaction is lost");
+        assertThat(recoverSources(3).requireFailure().strip()).endsWith("--lost-nodes 1");
+        assertThat(recoverSources(3, "--lost-nodes", "1").requireSuccess())
+                .contains("from the log of node 2, at sequence 20");
         cluster.startStoppedNodes();
         assertAllRows();
     }

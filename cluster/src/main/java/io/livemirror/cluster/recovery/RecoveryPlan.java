@@ -6,6 +6,8 @@ import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.host.MemberReport;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.log.raft.GroupRecovery;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
@@ -29,34 +31,74 @@ record RecoveryPlan(
         List<MemberReport> reports,
         Set<Integer> reachableNodeIds,
         @Nullable SourceSnapshot checkpoint) {
-    /** Returns null if the source needs no recovery. */
+    /** Returns null if the source needs no recovery. Throws if it has neither a usable log nor a usable checkpoint. */
     static @Nullable RecoveryPlan create(
             SourceDefinition source,
             List<MemberReport> reports,
             Set<Integer> reachableNodeIds,
             StoredSnapshots snapshots,
-            boolean allowsRollback)
+            boolean allowsRollback,
+            boolean hasQuorum)
             throws IOException {
-        boolean hasQuorum = reports.stream().anyMatch(MemberReport::hasQuorum);
         boolean mayRollBack = allowsRollback && reports.stream().noneMatch(MemberReport::serving);
-        if (hasQuorum && !mayRollBack) {
+        // An unreachable leader may be serving, so only its own report can justify a rollback.
+        if (hasQuorum && (!mayRollBack || reports.stream().noneMatch(MemberReport::hasQuorum))) {
             return null;
         }
-        SourceSnapshot newest = snapshots.findNewest(source);
+        StoredSnapshots.NewestCheckpoint newest = snapshots.findNewest(source);
         MemberReport longest = findLongestLog(reports);
-        boolean isLogUsable = longest != null && (hasQuorum || longest.reachesCheckpoint(newest));
+        boolean isLogUsable = longest != null && (hasQuorum || longest.reachesCheckpoint(newest.lowerBound()));
+        String newestName = newest.lowerBound().checkpointName();
         String loggedName = longest == null ? null : longest.checkpointName();
         if (loggedName != null && !snapshots.containsCheckpoint(source.id(), loggedName)) {
             // An older checkpoint was deleted as garbage. A newer one was lost, and the operator might put it back.
-            isLogUsable &= isNewer(loggedName, newest.checkpointName()) ? !mayRollBack : hasQuorum;
-        } else if (mayRollBack && loggedName != null && isNewer(loggedName, newest.checkpointName())) {
+            isLogUsable &= isNewer(loggedName, newestName) ? !mayRollBack : hasQuorum;
+        } else if (mayRollBack && loggedName != null && isNewer(loggedName, newestName)) {
             // The nodes can have repaired a lost manifest from their caches, but not all of its files.
             isLogUsable &= snapshots.containsAllObjects(source.id(), loggedName)
-                    || !snapshots.containsAllObjects(source.id(), newest.checkpointName());
+                    || !snapshots.containsAllObjects(source.id(), newestName);
+        }
+        if (!isLogUsable && !newest.hasPosition()) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    ("source \"%s\" was not recovered: no reachable log continues checkpoint %s, which has no readable log position."
+                                    + " Start a node that has its log, or else drop the source and load it again")
+                            .formatted(source.name(), newestName));
         }
         return hasQuorum && isLogUsable
                 ? null
-                : new RecoveryPlan(source, reports, reachableNodeIds, isLogUsable ? null : newest);
+                : new RecoveryPlan(source, reports, reachableNodeIds, isLogUsable ? null : newest.lowerBound());
+    }
+
+    /** Returns whether a leader reports a quorum, or one that sent no report is followed by enough voters to have one. */
+    static boolean hasQuorum(List<MemberReport> reports) {
+        return reports.stream().anyMatch(report -> {
+            int leaderId = getFollowedLeaderId(report);
+            long followerCount = reports.stream()
+                    .filter(other -> getFollowedLeaderId(other) == leaderId)
+                    .count();
+            return report.hasQuorum()
+                    || (leaderId != 0
+                            && reports.stream().noneMatch(other -> other.nodeId() == leaderId)
+                            && 2 * (followerCount + 1) > report.voterIds().size());
+        });
+    }
+
+    private static int getFollowedLeaderId(MemberReport report) {
+        return report.isConfirmedVoter()
+                ? Objects.requireNonNull(report.raftState()).leaderId()
+                : 0;
+    }
+
+    /** Returns the term in which to fence the members, or 0 if they cannot be fenced or their logs are discarded on request. */
+    long computeFenceTerm() {
+        return hasQuorum(reports)
+                ? 0
+                : reports.stream()
+                        .flatMap(report -> Stream.ofNullable(report.raftState()))
+                        .mapToLong(state -> state.term() + 1)
+                        .max()
+                        .orElse(0);
     }
 
     /** Returns the unreachable members, if they may hold saved transactions that no reachable one has. */
@@ -128,7 +170,21 @@ record RecoveryPlan(
                                         + (losesFinish()
                                                 ? " The source is no longer finished; run ALTER SOURCE ... FINISH afterwards."
                                                 : "")
-                                : "No saved transaction is lost, unless one of these disks is an old copy.");
+                                : describeCompleteLog());
+    }
+
+    /** A log that survives alone is complete only if the members that have restarted kept their disks. */
+    private String describeCompleteLog() {
+        String restartedIds = listMemberIds().stream()
+                .flatMap(nodeId -> Stream.ofNullable(findLog(nodeId)))
+                .filter(report ->
+                        !report.isConfirmedVoter() && report.voterIds().contains(report.nodeId()))
+                .map(report -> String.valueOf(report.nodeId()))
+                .collect(Collectors.joining(" or "));
+        return restartedIds.isEmpty()
+                ? "No saved transaction is lost."
+                : "No saved transaction is lost, unless node %s has restarted on an old copy of its disk."
+                        .formatted(restartedIds);
     }
 
     private String describeRemedy(long sequence) {
@@ -145,18 +201,22 @@ record RecoveryPlan(
         return "node %d %s".formatted(nodeId, reachableNodeIds.contains(nodeId) ? "has no log" : "is unreachable");
     }
 
-    /** A saved transaction is on two members, unless the group had one voter. */
+    /**
+     * A saved transaction is on two members, unless the group had one voter. If no reachable voter has been confirmed since
+     * its start, nothing shows that their disks are current, and an absent member can have the only copy.
+     */
     private boolean mayLoseTransactions() {
         MemberReport longest = findLongestLog(reports);
         long unknownCount = listMemberIds().stream()
                 .map(this::findLog)
-                .filter(report -> report == null || report.suspect())
+                .filter(report -> report == null || report.suspect() || report.raftState() == null)
                 .count();
         return checkpoint != null
                 || longest == null
                 // This log is an incomplete copy after an earlier recovery, so it does not show the current voters.
                 || GroupRecovery.computeEpoch(longest.lastTerm()) < longest.epoch()
-                || unknownCount >= Math.min(2, longest.voterIds().size());
+                || unknownCount >= Math.min(2, longest.voterIds().size())
+                || (unknownCount > 0 && reports.stream().noneMatch(MemberReport::isConfirmedVoter));
     }
 
     private SortedSet<Integer> listMemberIds() {

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.recovery;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.host.MemberReport;
@@ -10,8 +11,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,23 +27,46 @@ public final class RecoveryService implements RecoveryMembers {
 
     private record LogQuery(int callerNodeId) {}
 
+    /** Replaces {@link LogQuery} at feature level 2. */
+    private record MemberQuery(int nodeId) {}
+
+    private record FenceRequest(Map<Integer, Long> termsBySourceId) {}
+
+    private record FencedOrder(RecoveryOrder order, long fenceTerm) {}
+
     private record LogReports(List<MemberReport> reports) {}
 
     private final CatalogService catalogs;
     private final int nodeId;
     private final PeerCalls.Endpoint<LogQuery, LogReports> logQueries;
     private final PeerCalls.Endpoint<RecoveryOrder, Boolean> orders;
+    private final PeerCalls.Endpoint<MemberQuery, LogReports> memberQueries;
+    private final PeerCalls.Endpoint<FenceRequest, LogReports> fences;
+    private final PeerCalls.Endpoint<FencedOrder, Boolean> fencedOrders;
     private final SourceRecovery recovery;
 
     private RecoveryService(CatalogService catalogs, PeerCalls calls, SourceHost host, StoredSnapshots snapshots) {
         this.catalogs = catalogs;
         nodeId = calls.getLocalNodeId();
         logQueries = calls.addEndpoint(
-                LogQuery.class, LogReports.class, _ -> new LogReports(host.callNode(SourceNode::describeLogs)));
-        orders = calls.addEndpoint(RecoveryOrder.class, Boolean.class, order -> {
+                LogQuery.class,
+                LogReports.class,
+                _ -> new LogReports(host.callNode(SourceNode::describeLogs).stream()
+                        .map(MemberReport::withoutRaftState)
+                        .toList()));
+        memberQueries = calls.addEndpoint(
+                MemberQuery.class, LogReports.class, _ -> new LogReports(host.callNode(SourceNode::describeLogs)));
+        fences = calls.addEndpoint(
+                FenceRequest.class,
+                LogReports.class,
+                request -> new LogReports(host.callNode(node -> node.fenceMembers(request.termsBySourceId()))));
+        Function<FencedOrder, Boolean> orderHandler = fenced -> {
             catalogs.refresh();
-            return host.callNode(node -> node.applyRecoveryOrder(order));
-        });
+            return host.callNode(node -> node.applyRecoveryOrder(fenced.order(), fenced.fenceTerm()));
+        };
+        orders = calls.addEndpoint(
+                RecoveryOrder.class, Boolean.class, order -> orderHandler.apply(new FencedOrder(order, 0)));
+        fencedOrders = calls.addEndpoint(FencedOrder.class, Boolean.class, orderHandler);
         recovery = new SourceRecovery(catalogs, snapshots, this);
     }
 
@@ -53,10 +79,22 @@ public final class RecoveryService implements RecoveryMembers {
 
     @Override
     public Map<Integer, List<MemberReport>> describeLogs() throws IOException {
+        Catalog catalog = catalogs.refresh();
+        return unwrapReports(
+                catalog.features().hasLevel2()
+                        ? memberQueries.callNodes(catalog.nodes().keySet(), new MemberQuery(nodeId))
+                        : logQueries.callNodes(catalog.nodes().keySet(), new LogQuery(nodeId)));
+    }
+
+    @Override
+    public Map<Integer, List<MemberReport>> fenceMembers(Set<Integer> nodeIds, Map<Integer, Long> termsBySourceId)
+            throws IOException {
+        return unwrapReports(fences.callNodes(nodeIds, new FenceRequest(termsBySourceId)));
+    }
+
+    private static Map<Integer, List<MemberReport>> unwrapReports(Map<Integer, LogReports> responses) {
         Map<Integer, List<MemberReport>> reports = new TreeMap<>();
-        logQueries
-                .callNodes(catalogs.refresh().nodes().keySet(), new LogQuery(nodeId))
-                .forEach((peerId, response) -> reports.put(peerId, response.reports()));
+        responses.forEach((peerId, response) -> reports.put(peerId, response.reports()));
         return reports;
     }
 
@@ -66,8 +104,11 @@ public final class RecoveryService implements RecoveryMembers {
     }
 
     @Override
-    public boolean sendOrder(int leaderId, RecoveryOrder order) throws IOException {
-        return orders.callNodes(List.of(leaderId), order).getOrDefault(leaderId, false);
+    public boolean sendOrder(int leaderId, RecoveryOrder order, long fenceTerm) throws IOException {
+        Map<Integer, Boolean> responses = fenceTerm == 0
+                ? orders.callNodes(List.of(leaderId), order)
+                : fencedOrders.callNodes(List.of(leaderId), new FencedOrder(order, fenceTerm));
+        return responses.getOrDefault(leaderId, false);
     }
 
     private void finishRestore() {

@@ -12,36 +12,67 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Recovers all sources that cannot continue by themselves, from the longest reachable log or else from a checkpoint. */
 public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots, RecoveryMembers members) {
-    /** Returns one line for each source that needed recovery, which says what may be lost. */
+    /**
+     * Returns one line for each source that needed recovery, which says what may be lost. If a source cannot be recovered,
+     * the others still are, and the exception has the lines of all.
+     */
     public synchronized List<String> recoverSources(RecoveryRequest request) throws IOException {
         Catalog catalog = catalogs.refresh();
         boolean isRestore = catalog.identity().restorePending();
+        SortedMap<Integer, String> failures = new TreeMap<>();
+        List<SourceDefinition> sources = selectSources(catalog, isRestore ? List.of() : request.sourceNames());
+        // Followers take an election timeout to notice the loss of their leader, so at first only its own report
+        // counts.
         List<RecoveryPlan> plans =
-                planSources(selectSources(catalog, isRestore ? List.of() : request.sourceNames()), request);
-        if (!plans.isEmpty() && !isRestore) {
+                planSources(sources, request, reports -> reports.stream().anyMatch(MemberReport::hasQuorum), failures);
+        if (!isRestore && !(plans.isEmpty() && failures.isEmpty())) {
             members.waitForElections();
-            plans = planSources(plans.stream().map(RecoveryPlan::source).toList(), request);
-            if (!request.dryRun()) {
-                checkNeededNodesAreLost(plans, request.lostNodeIds());
-            }
+            Set<Integer> sourceIds = new HashSet<>(failures.keySet());
+            plans.forEach(plan -> sourceIds.add(plan.source().id()));
+            failures.clear();
+            plans = planSources(
+                    sources.stream()
+                            .filter(source -> sourceIds.contains(source.id()))
+                            .toList(),
+                    request,
+                    RecoveryPlan::hasQuorum,
+                    failures);
         }
         if (!request.dryRun() && !plans.isEmpty()) {
-            applyPlans(plans, request.lostNodeIds());
+            plans = applyPlans(plans, request, isRestore, failures);
+        }
+        List<String> outcomes = plans.stream()
+                .filter(plan -> !failures.containsKey(plan.source().id()))
+                .map(RecoveryPlan::describeOutcome)
+                .toList();
+        if (!failures.isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    Stream.concat(
+                                    failures.values().stream(),
+                                    outcomes.stream()
+                                            .map(line -> request.dryRun() ? "Without --dry-run, " + line : line))
+                            .collect(Collectors.joining("\n")));
         }
         if (!request.dryRun() && isRestore) {
             catalogs.update(editor -> editor.updateIdentity(identity -> identity.withRestorePending(false)));
         }
-        return plans.stream().map(RecoveryPlan::describeOutcome).toList();
+        return outcomes;
     }
 
     private static List<SourceDefinition> selectSources(Catalog catalog, List<String> names) {
@@ -56,14 +87,29 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
                 .toList();
     }
 
-    private List<RecoveryPlan> planSources(List<SourceDefinition> sources, RecoveryRequest request) throws IOException {
+    private List<RecoveryPlan> planSources(
+            List<SourceDefinition> sources,
+            RecoveryRequest request,
+            Predicate<List<MemberReport>> hasQuorum,
+            Map<Integer, String> failures)
+            throws IOException {
         Map<Integer, List<MemberReport>> reports = members.describeLogs();
         List<RecoveryPlan> plans = new ArrayList<>();
         for (SourceDefinition source : sources) {
-            RecoveryPlan plan = RecoveryPlan.create(
-                    source, selectReports(reports, source), reports.keySet(), snapshots, request.fromCheckpoint());
-            if (plan != null) {
-                plans.add(plan);
+            List<MemberReport> sourceReports = selectReports(reports, source);
+            try {
+                RecoveryPlan plan = RecoveryPlan.create(
+                        source,
+                        sourceReports,
+                        reports.keySet(),
+                        snapshots,
+                        request.fromCheckpoint(),
+                        hasQuorum.test(sourceReports));
+                if (plan != null) {
+                    plans.add(plan);
+                }
+            } catch (LivemirrorException e) {
+                failures.put(source.id(), e.getMessage());
             }
         }
         return plans;
@@ -94,8 +140,23 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
         }
     }
 
-    private void applyPlans(List<RecoveryPlan> plans, List<Integer> lostNodeIds) throws IOException {
-        checkUnchanged(plans);
+    /** Returns the plans as they are once the members are fenced. */
+    private List<RecoveryPlan> applyPlans(
+            List<RecoveryPlan> provisionalPlans,
+            RecoveryRequest request,
+            boolean isRestore,
+            Map<Integer, String> failures)
+            throws IOException {
+        List<Integer> lostNodeIds = request.lostNodeIds();
+        Map<Integer, Long> fenceTerms = new TreeMap<>();
+        if (!isRestore) {
+            checkNeededNodesAreLost(provisionalPlans, lostNodeIds);
+            provisionalPlans.forEach(plan -> fenceTerms.put(plan.source().id(), plan.computeFenceTerm()));
+            fenceTerms.values().removeIf(term -> term == 0);
+        }
+        checkUnchanged(provisionalPlans);
+        List<RecoveryPlan> plans =
+                fenceTerms.isEmpty() ? provisionalPlans : fenceMembers(provisionalPlans, fenceTerms, request);
         Set<Integer> reachableNodeIds = plans.getFirst().reachableNodeIds();
         Catalog placed = catalogs.update(editor -> {
             editor.allocateId();
@@ -112,15 +173,52 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
         });
         for (RecoveryPlan plan : plans) {
             SourceDefinition source = placed.sources().get(plan.source().id());
-            if (source != null
-                    && !members.sendOrder(
-                            source.placement().preferredLeaderId(), plan.createOrder(placed.nextId() - 1))) {
-                throw new LivemirrorException(
-                        SqlState.IO_ERROR,
-                        "node %d did not confirm the recovery of source \"%s\"; run the command again"
-                                .formatted(source.placement().preferredLeaderId(), source.name()));
+            if (source == null) {
+                continue;
+            }
+            int leaderId = source.placement().preferredLeaderId();
+            // Without any log, the source moves to nodes that may have had no member to fence.
+            long fenceTerm = plan.findPlacement(1) == null ? 0 : fenceTerms.getOrDefault(source.id(), 0L);
+            if (!members.sendOrder(leaderId, plan.createOrder(placed.nextId() - 1), fenceTerm)) {
+                failures.put(
+                        source.id(),
+                        "node %d did not confirm the recovery of source \"%s\"; run the command again. If the node has applied it, %s"
+                                .formatted(leaderId, source.name(), plan.describeOutcome()));
             }
         }
+        return plans;
+    }
+
+    /** Stops the members from saving more, which their earlier reports do not rule out, and compares their logs again. */
+    private List<RecoveryPlan> fenceMembers(
+            List<RecoveryPlan> plans, Map<Integer, Long> fenceTerms, RecoveryRequest request) throws IOException {
+        Map<Integer, List<MemberReport>> reports =
+                members.fenceMembers(plans.getFirst().reachableNodeIds(), fenceTerms);
+        List<RecoveryPlan> fencedPlans = new ArrayList<>();
+        for (RecoveryPlan plan : plans) {
+            if (!fenceTerms.containsKey(plan.source().id())) {
+                fencedPlans.add(plan);
+                continue;
+            }
+            List<MemberReport> fenced = selectReports(reports, plan.source());
+            if (!listNodeIds(fenced).containsAll(listNodeIds(plan.reports()))) {
+                throw createMembersChanged();
+            }
+            fencedPlans.add(Objects.requireNonNull(RecoveryPlan.create(
+                    plan.source(), fenced, plan.reachableNodeIds(), snapshots, request.fromCheckpoint(), false)));
+        }
+        checkNeededNodesAreLost(fencedPlans, request.lostNodeIds());
+        return fencedPlans;
+    }
+
+    private static List<Integer> listNodeIds(List<MemberReport> reports) {
+        return reports.stream().map(MemberReport::nodeId).toList();
+    }
+
+    private static LivemirrorException createMembersChanged() {
+        return new LivemirrorException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "nothing was recovered: nodes started or stopped while their logs were compared; run the command again");
     }
 
     /** Planning reads the object store, which can take so long that a node with a longer log has returned. */
@@ -128,11 +226,9 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
         Map<Integer, List<MemberReport>> reports = members.describeLogs();
         for (RecoveryPlan plan : plans) {
             if (!reports.keySet().equals(plan.reachableNodeIds())
-                    || selectReports(reports, plan.source()).stream().anyMatch(MemberReport::hasQuorum)
-                            != plan.reports().stream().anyMatch(MemberReport::hasQuorum)) {
-                throw new LivemirrorException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "nothing was recovered: nodes started or stopped while their logs were compared; run the command again");
+                    || RecoveryPlan.hasQuorum(selectReports(reports, plan.source()))
+                            != RecoveryPlan.hasQuorum(plan.reports())) {
+                throw createMembersChanged();
             }
         }
     }

@@ -3,18 +3,20 @@ package io.livemirror.cluster.recovery;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
+import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoredCheckpoint;
+import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Finds in the object store the state from which a source can continue without a log. */
 public record StoredSnapshots(ObjectStore objectStore, StorageEngine storage) {
@@ -29,20 +31,39 @@ public record StoredSnapshots(ObjectStore objectStore, StorageEngine storage) {
                 MemorySegment.ofArray(ObjectEnvelope.encodeJson(new RestoredCut(snapshot))));
     }
 
-    SourceSnapshot findNewest(SourceDefinition source) throws IOException {
-        StoredCheckpoint checkpoint = storage.findNewestCheckpoint(source.id());
-        SourceSnapshot restored = readRestoredCut(source.id());
-        if (checkpoint != null && !checkpoint.name().equals(restored.checkpointName())) {
-            return SourceSnapshot.fromCheckpoint(checkpoint);
+    /**
+     * The newest checkpoint of a source.
+     *
+     * @param lowerBound has its name, and its state if {@code hasPosition}. A log continues the source without that.
+     */
+    record NewestCheckpoint(SourceSnapshot lowerBound, boolean hasPosition) {}
+
+    NewestCheckpoint findNewest(SourceDefinition source) throws IOException {
+        try {
+            StoredCheckpoint checkpoint = storage.findNewestCheckpoint(source.id());
+            SourceSnapshot restored = readRestoredCut(source.id());
+            String restoredName = restored.checkpointName();
+            if (checkpoint != null && !checkpoint.name().equals(restoredName)) {
+                return new NewestCheckpoint(SourceSnapshot.fromCheckpoint(checkpoint), true);
+            }
+            if (restoredName == null
+                    ? findNewestName(source.id()) == null
+                    : containsCheckpoint(source.id(), restoredName)) {
+                return new NewestCheckpoint(restored, true);
+            }
+        } catch (UnreadableFileException e) {
+            LoggerFactory.getLogger(StoredSnapshots.class)
+                    .warn("Cannot read the log position of sourceId={}: {}", source.id(), e.getMessage());
         }
-        if (restored.checkpointName() == null
-                && objectStore.list(formatKey(source.id(), "")).stream().anyMatch(key -> key.endsWith(".checkpoint"))) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the checkpoint of source \"%s\" records no log position, so drop the source and load it again"
-                            .formatted(source.name()));
-        }
-        return restored;
+        return new NewestCheckpoint(new SourceSnapshot(SourceState.INITIAL, findNewestName(source.id())), false);
+    }
+
+    private @Nullable String findNewestName(int sourceId) throws IOException {
+        return storage.getInventory(sourceId).listObjects().stream()
+                .filter(name -> name.kind() == ObjectName.Kind.CHECKPOINT)
+                .max(Comparator.naturalOrder())
+                .map(ObjectName::toString)
+                .orElse(null);
     }
 
     boolean containsCheckpoint(int sourceId, String name) throws IOException {

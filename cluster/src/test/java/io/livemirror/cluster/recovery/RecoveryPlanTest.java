@@ -32,8 +32,22 @@ class RecoveryPlanTest {
     private static RecoveryPlan createPlan(int memberEpoch) {
         SourceDefinition source =
                 new SourceDefinition(3, "shard", false, false, new Placement(NODE_IDS, NODE_IDS, NODE_IDS, 1), null);
-        MemberReport report =
-                new MemberReport(3, 2, memberEpoch, 1, 13, 10, 0, false, null, NODE_IDS, false, false, false, false);
+        MemberReport report = new MemberReport(
+                3,
+                2,
+                memberEpoch,
+                1,
+                13,
+                10,
+                0,
+                false,
+                null,
+                NODE_IDS,
+                false,
+                false,
+                false,
+                false,
+                new MemberReport.RaftState(1, true, 0));
         return new RecoveryPlan(source, List.of(report), Set.of(2), null);
     }
 }

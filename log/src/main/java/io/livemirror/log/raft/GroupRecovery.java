@@ -35,6 +35,17 @@ public final class GroupRecovery {
         }
     }
 
+    /**
+     * Enters {@code term}, a later one of the same epoch, without a vote, and counts in no quorum until a leader confirms
+     * this member, as after a restart. Once all voters but one are fenced, only a later term can commit an entry, and
+     * every voter must take part in its election.
+     */
+    public void fenceMember(long term) {
+        group.enterTerm(term, false);
+        group.revokeConfirmation();
+        elections.onLeaderContact();
+    }
+
     /** Leads {@code epoch}, which no member may have used, with this log. Entries that only others hold are lost. */
     public void leadEpoch(int epoch) {
         enterEpoch(epoch);

@@ -558,11 +558,15 @@ public final class RaftGroup {
         }
     }
 
+    void revokeConfirmation() {
+        confirmed = false;
+        incarnation = node.getRandom().nextLong() | 1;
+    }
+
     private void discardLog(long committedTerm, long committedIndex) {
         log.discard(committedTerm, committedIndex);
         followerRole = null;
-        confirmed = false;
-        incarnation = node.getRandom().nextLong() | 1;
+        revokeConfirmation();
         commitIndex = 0;
         joined = false;
         caughtUp = false;

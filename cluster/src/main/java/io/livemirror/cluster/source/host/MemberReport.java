@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.host;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence the last transaction in the log, which may not have been saved
  * @param checkpointName the last checkpoint that the log names
+ * @param raftState is null below feature level 2, at which members cannot be fenced either
  * @param suspect whether its disk was replaced, and it is not known to have caught up since
  */
 public record MemberReport(
@@ -27,7 +29,16 @@ public record MemberReport(
         boolean suspect,
         boolean leading,
         boolean hasQuorum,
-        boolean serving) {
+        boolean serving,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RaftState raftState) {
+
+    /**
+     * The member's part in its group.
+     *
+     * @param confirmed is false from a restart until a leader has found the member up to date
+     * @param leaderId the leader that has been heard within the election timeout, or 0
+     */
+    public record RaftState(long term, boolean confirmed, int leaderId) {}
     /** The last of several logs has every saved transaction that any of them has. */
     public static final Comparator<MemberReport> LOG_ORDER = Comparator.comparingLong(MemberReport::lastTerm)
             .thenComparingLong(MemberReport::lastIndex)
@@ -39,5 +50,29 @@ public record MemberReport(
         return sequence >= cut.sequence()
                 && watermarkMicros >= cut.watermarkMicros()
                 && lastIndex >= checkpoint.getUploadTerm();
+    }
+
+    /** Returns the report that release 0.3.0 reads. */
+    public MemberReport withoutRaftState() {
+        return new MemberReport(
+                sourceId,
+                nodeId,
+                epoch,
+                lastTerm,
+                lastIndex,
+                sequence,
+                watermarkMicros,
+                finished,
+                checkpointName,
+                voterIds,
+                suspect,
+                leading,
+                hasQuorum,
+                serving,
+                null);
+    }
+
+    public boolean isConfirmedVoter() {
+        return raftState != null && raftState.confirmed() && voterIds.contains(nodeId);
     }
 }

@@ -15,6 +15,7 @@ import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoredCheckpoint;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,10 @@ final class ReplicaRecovery {
     private @Nullable SourceSnapshot storedCheckpoint;
     private boolean isReadingCheckpoint;
     private long refusedLastIndex = -1;
+    private @Nullable Fence fence;
+    private int orderedEpoch;
+
+    private record Fence(long requestedTerm, long enteredTerm, MemberReport report) {}
 
     ReplicaRecovery(SourceNode node, RaftGroup group, CommittedLog committed) {
         this.node = node;
@@ -70,7 +75,30 @@ final class ReplicaRecovery {
                         && node.getCatalog().identity().hasReplacedDisk(node.getNodeId(), group.getGroupId()),
                 group.isLeader(),
                 group.hasQuorum(),
-                isServing);
+                isServing,
+                new MemberReport.RaftState(group.getTerm(), group.isConfirmed(), group.getLeaderId()));
+    }
+
+    /**
+     * Fences this member in {@code term}, and returns its report from just before. Returns null if an election has reached
+     * that term since the members were compared. A member of an earlier epoch stays in that, and keeps its log.
+     */
+    @Nullable
+    MemberReport fenceMember(long term, boolean isServing) {
+        if (!isFenced(term) && group.getTerm() < term) {
+            MemberReport report = describeLog(isServing);
+            group.getRecovery()
+                    .fenceMember(GroupRecovery.computeEpoch(term) == report.epoch() ? term : group.getTerm() + 1);
+            fence = new Fence(term, group.getTerm(), report);
+        }
+        return isFenced(term) ? Objects.requireNonNull(fence).report() : null;
+    }
+
+    private boolean isFenced(long requestedTerm) {
+        return fence != null
+                && fence.requestedTerm() == requestedTerm
+                && fence.enteredTerm() == group.getTerm()
+                && !group.isConfirmed();
     }
 
     /** Returns null unless this member leads, and knows all that is saved. */
@@ -89,11 +117,15 @@ final class ReplicaRecovery {
                 saved.finished());
     }
 
-    /** Ignores a repeated order. */
-    void applyOrder(RecoveryOrder order) {
-        if (order.epoch() <= GroupRecovery.computeEpoch(group.getTerm())) {
-            return;
+    /**
+     * Returns whether this member has applied {@code order}, now or before. Unless {@code fenceTerm} is 0, it does so only
+     * while it is fenced in that term, because the group may otherwise have saved more since its logs were compared.
+     */
+    boolean applyOrder(RecoveryOrder order, long fenceTerm) {
+        if (order.epoch() <= GroupRecovery.computeEpoch(group.getTerm()) || (fenceTerm != 0 && !isFenced(fenceTerm))) {
+            return order.epoch() == orderedEpoch;
         }
+        orderedEpoch = order.epoch();
         LOGGER.warn("Recovering sourceId={} in epoch={}; this member had {}", order.sourceId(), order.epoch(), group);
         byte[] snapshot = order.snapshot();
         if (snapshot == null) {
@@ -106,6 +138,7 @@ final class ReplicaRecovery {
                     node.getReplayEnvironment().random().nextLong(MAX_SKIPPED_INDEX_COUNT / 2, MAX_SKIPPED_INDEX_COUNT);
             group.getRecovery().restartFromSnapshot(order.epoch(), usedIndex + skippedCount, snapshot);
         }
+        return true;
     }
 
     private @Nullable String findLastCheckpointName() {

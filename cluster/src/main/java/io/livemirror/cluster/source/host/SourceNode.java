@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -256,13 +257,22 @@ public final class SourceNode implements IngestService, ServingStores {
         return store != null && !store.hasUnreadableTable();
     }
 
-    /** Returns false if this node has no member of the source's group. */
-    public boolean applyRecoveryOrder(RecoveryOrder order) {
+    /** Fences the members of the sources in {@code termsBySourceId}, and returns the reports of those that are fenced. */
+    public List<MemberReport> fenceMembers(Map<Integer, Long> termsBySourceId) {
+        return replicas.entrySet().stream()
+                .filter(entry -> termsBySourceId.containsKey(entry.getKey()))
+                .flatMap(entry -> Stream.ofNullable(entry.getValue()
+                        .getRecovery()
+                        .fenceMember(
+                                Objects.requireNonNull(termsBySourceId.get(entry.getKey())),
+                                servesAllTables(entry.getKey()))))
+                .toList();
+    }
+
+    /** Returns false if this node has no member of the source's group, or one that has left a {@code fenceTerm} above 0. */
+    public boolean applyRecoveryOrder(RecoveryOrder order, long fenceTerm) {
         SourceReplica replica = replicas.get(order.sourceId());
-        if (replica != null) {
-            replica.getRecovery().applyOrder(order);
-        }
-        return replica != null;
+        return replica != null && replica.getRecovery().applyOrder(order, fenceTerm);
     }
 
     /** Describes the checkpoints of the sources that this node leads. */

@@ -251,6 +251,10 @@ final class SourceReplica {
         } else if (session != null && (session.isTruncated() || !group.hasJoined() || !shouldKeepServing())) {
             close(() -> {});
         }
+        if (session == null && !isAssignedToServe()) {
+            // No later restore would clear it.
+            replayError = null;
+        }
         if (session == null
                 && isAssignedToServe()
                 && group.hasJoined()

@@ -52,10 +52,13 @@ class OperatorRecoveryTest {
                 .hasMessageContaining("--lost-nodes 1,3");
 
         cluster.getNode(3).start();
-        assertThat(operator.recoverSources())
+        assertThatThrownBy(() -> operator.runCommand(RecoveryRequest.ALL_SOURCES))
+                .hasMessageEndingWith("--lost-nodes 1");
+        // The checkers tolerate no loss here, although the command cannot rule one out.
+        assertThat(operator.runCommand(new RecoveryRequest(List.of(), List.of(1), false, false)))
                 .singleElement()
                 .asString()
-                .contains("from the log of node 3", "No saved transaction is lost");
+                .contains("from the log of node 3");
         turnover.waitUntilRepaired();
         cluster.checkConvergence();
     }

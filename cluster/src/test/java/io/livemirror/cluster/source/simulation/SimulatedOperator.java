@@ -8,12 +8,22 @@ import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.host.MemberReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Runs the production recovery of sources against the simulated nodes. */
 final class SimulatedOperator implements RecoveryMembers {
+    /** The nodes that run, and that the command's node cannot reach. */
+    final Set<Integer> unreachableNodeIds = new HashSet<>();
+
+    /** Runs before each fence and each order, which take time on a real network. */
+    Runnable beforeFence = () -> {};
+
+    Runnable beforeOrder = () -> {};
+
     private final SimulatedCluster cluster;
 
     SimulatedOperator(SimulatedCluster cluster) {
@@ -58,10 +68,24 @@ final class SimulatedOperator implements RecoveryMembers {
     }
 
     @Override
-    public boolean sendOrder(int nodeId, RecoveryOrder order) {
+    public Map<Integer, List<MemberReport>> fenceMembers(Set<Integer> nodeIds, Map<Integer, Long> termsBySourceId) {
+        Map<Integer, List<MemberReport>> reports = new TreeMap<>();
+        for (int nodeId : nodeIds) {
+            beforeFence.run();
+            if (listResponsiveNodes().contains(cluster.getNode(nodeId))) {
+                reports.put(nodeId, cluster.getNode(nodeId).process.sourceNode.fenceMembers(termsBySourceId));
+            }
+        }
+        return reports;
+    }
+
+    @Override
+    public boolean sendOrder(int nodeId, RecoveryOrder order, long fenceTerm) {
+        beforeOrder.run();
         listResponsiveNodes().forEach(node -> node.process.refreshCatalog());
         cluster.scheduler.runFor(5 * Scheduler.MILLISECOND);
-        return cluster.getNode(nodeId).process.sourceNode.applyRecoveryOrder(order);
+        return listResponsiveNodes().contains(cluster.getNode(nodeId))
+                && cluster.getNode(nodeId).process.sourceNode.applyRecoveryOrder(order, fenceTerm);
     }
 
     List<String> runCommand(RecoveryRequest request) {
@@ -85,6 +109,7 @@ final class SimulatedOperator implements RecoveryMembers {
     private List<SimulatedNode> listResponsiveNodes() {
         return cluster.nodes.stream()
                 .filter(node -> node.process != null && node.process.isResponsive())
+                .filter(node -> !unreachableNodeIds.contains(node.id))
                 .toList();
     }
 }
