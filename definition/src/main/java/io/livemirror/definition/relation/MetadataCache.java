@@ -6,7 +6,9 @@ import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.sql.pgcatalog.DatabaseMetadata;
 import io.livemirror.sql.pgcatalog.PgCatalog;
 import io.livemirror.sql.pgcatalog.RelationMetadata;
@@ -80,7 +82,12 @@ public final class MetadataCache {
             attributes = CatalogLookup.bindViewColumns(catalog, view).stream()
                     .map(column -> new Attribute(column.name(), column.type(), true, null))
                     .toList();
-        } catch (LivemirrorException _) {
+        } catch (LivemirrorException e) {
+            // A failure of the calling statement says nothing about the view, and must not be cached.
+            ThreadBudget.checkCancellation();
+            if (e.getSqlState() == SqlState.OUT_OF_MEMORY || e.getSqlState() == SqlState.QUERY_CANCELED) {
+                throw e;
+            }
             // A source's schema change can invalidate a view. Queries on it report why; other relations stay listed.
             attributes = List.of();
         }

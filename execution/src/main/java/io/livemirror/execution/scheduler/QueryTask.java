@@ -171,7 +171,11 @@ public final class QueryTask {
                 enableHelpers();
             }
             boolean mustMove = !thread.isInBackground() && !isShort();
-            if (mustMove || thread.pool.isSlotRequested(this, thread, nowNanos)) {
+            if (!thread.hasSlot) {
+                if (mustMove) {
+                    thread.moveToBackground();
+                }
+            } else if (mustMove || thread.pool.isSlotRequested(this, thread, nowNanos)) {
                 thread.pool.releaseSlot();
                 if (mustMove) {
                     thread.moveToBackground();
@@ -276,11 +280,16 @@ public final class QueryTask {
     /** Calls code that may block, without a slot. */
     public <T> T callBlocking(Supplier<T> blockingCall) {
         QueryThread thread = QueryThread.getCurrent();
+        if (!thread.hasSlot) {
+            return blockingCall.get();
+        }
+        thread.hasSlot = false;
         thread.pool.releaseSlot();
         try {
             return blockingCall.get();
         } finally {
             thread.pool.acquireSlot(this, thread);
+            thread.hasSlot = true;
         }
     }
 
@@ -324,17 +333,18 @@ public final class QueryTask {
         synchronized (waitingThreads) {
             waitingThreads.add(thread);
         }
-        thread.pool.releaseSlot();
-        try {
-            while (!condition.getAsBoolean()) {
-                LockSupport.park(this);
+        callBlocking(() -> {
+            try {
+                while (!condition.getAsBoolean()) {
+                    LockSupport.park(this);
+                }
+                return true;
+            } finally {
+                synchronized (waitingThreads) {
+                    waitingThreads.remove(thread);
+                }
             }
-        } finally {
-            synchronized (waitingThreads) {
-                waitingThreads.remove(thread);
-            }
-            thread.pool.acquireSlot(this, thread);
-        }
+        });
     }
 
     /**

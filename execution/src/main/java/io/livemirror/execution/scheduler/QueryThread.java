@@ -24,6 +24,9 @@ final class QueryThread extends Thread implements IoClass.Provider {
     /** The pool whose slot this thread holds or waits for. */
     SlotPool pool;
 
+    /** False inside a blocking call or a wait, whose code must neither release nor acquire a slot. */
+    boolean hasSlot = true;
+
     long sliceStartNanos;
     long accountedNanos;
 

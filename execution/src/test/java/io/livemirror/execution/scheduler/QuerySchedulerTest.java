@@ -100,6 +100,25 @@ final class QuerySchedulerTest {
         }
     }
 
+    @Test
+    void blockingCallThatYieldsNestsAndWaitsKeepsTheSlotCount() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            for (int round = 0; round < 3; round++) {
+                QueryTask task = scheduler.createTask(false);
+                AtomicInteger checkCount = new AtomicInteger();
+                Runnable query = () -> task.callBlocking(() -> {
+                    while (!QueryThread.getCurrent().isInBackground()) {
+                        spinBriefly();
+                        task.yieldSlot();
+                    }
+                    task.waitUntil(() -> checkCount.incrementAndGet() > 1);
+                    return task.callBlocking(() -> true);
+                });
+                assertThat(CompletableFuture.runAsync(query, task::start)).succeedsWithin(Duration.ofSeconds(30));
+            }
+        }
+    }
+
     private static void spinBriefly() {
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < 100_000; ) {
             Thread.onSpinWait();
