@@ -87,6 +87,39 @@ class SecureDeploymentTest {
     }
 
     @Test
+    void lastSuperuserWithAPasswordStays() {
+        runSql("CREATE USER without_password SUPERUSER");
+        for (String option : List.of("NOSUPERUSER", "NOLOGIN", "PASSWORD NULL", "PASSWORD ''")) {
+            assertThat(tryRunSql("livemirror", administratorPassword, "ALTER ROLE livemirror " + option)
+                            .requireFailure())
+                    .contains("at least one superuser");
+        }
+        runSql("DROP ROLE without_password");
+    }
+
+    @Test
+    void removedPasswordStaysRemovedAfterARestart() throws IOException {
+        runSql("CREATE USER operator SUPERUSER PASSWORD 'operator-secret'; ALTER ROLE livemirror PASSWORD NULL");
+        try {
+            nodes[0].destroy();
+            nodes[0].onExit().join();
+            startNode(1);
+            assertThat(tryRunSql("livemirror", administratorPassword, "SELECT 1")
+                            .requireFailure())
+                    .contains("password authentication failed");
+        } finally {
+            tryRunSql("operator", "operator-secret", "ALTER ROLE livemirror PASSWORD '" + administratorPassword + "'")
+                    .requireSuccess();
+        }
+        runSql("DROP ROLE operator");
+        waitUntil(() ->
+                assertThat(sendHttp("GET /health/ready", "Host: localhost", "")).contains("200 OK"));
+        waitUntil(() -> assertThat(tryRunSql("livemirror", administratorPassword, "TABLE item")
+                        .requireSuccess())
+                .contains("1 row"));
+    }
+
+    @Test
     void httpNeedsAPasswordAndTheRightOfEachAction() throws IOException {
         String analyst = formatAuthorization("analyst", "analyst-secret");
         assertThat(sendHttp("GET /health/ready", "Host: localhost", "")).contains("200 OK", "\"ready\":true");
@@ -208,8 +241,11 @@ class SecureDeploymentTest {
     }
 
     private static String runSql(String sql) {
-        return runAs("livemirror", administratorPassword, "", "sql", "--port", "" + basePort, "-c", sql)
-                .requireSuccess();
+        return tryRunSql("livemirror", administratorPassword, sql).requireSuccess();
+    }
+
+    private static CommandResult tryRunSql(String user, String password, String sql) {
+        return runAs(user, password, "", "sql", "--port", "" + basePort, "-c", sql);
     }
 
     private static CommandResult ingest(String user, String password) {

@@ -45,7 +45,7 @@ final class TestServer implements AutoCloseable {
     private static final long MEMORY_BYTES = 256 << 20;
 
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
-    private final CatalogService catalogService;
+    final CatalogService catalogService;
     private final SqlService sqlService;
     private final int port;
     private final ConnectorHost connectors;
@@ -82,7 +82,7 @@ final class TestServer implements AutoCloseable {
                 new ConnectorServices(catalogService, host, queries, objectStore, cipher, directory.resolve("spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         sqlService = addService(new SqlService(new SqlEnvironment(
-                catalogService, queries, host.getWatermarks(), transport, resources, connectors, Clock.SYSTEM)));
+                catalogService, queries, host.getWatermarks(), transport, resources, connectors, Clock.SYSTEM, false)));
         port = addListener(new PgwireOptions(ANY_PORT, null, false));
     }
 

@@ -175,7 +175,8 @@ final class StatementExecutor {
                     SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change definitions in a read-only transaction");
         }
         Catalog catalog = state.transaction.prepareDefinition();
-        CatalogChange change = new DefinitionCompiler(state.service.sourceStatements)
+        CatalogChange change = new DefinitionCompiler(
+                        state.service.sourceStatements, state.service.environment.requiresPassword())
                 .compileStatement(
                         statement,
                         catalog,

@@ -11,6 +11,7 @@ import io.livemirror.protocol.transport.Transport;
  * The components of a node that SQL sessions use.
  *
  * @param transport the sessions take over its STATUS channel
+ * @param requiresPassword whether a role without a password cannot log in
  */
 public record SqlEnvironment(
         CatalogService catalogService,
@@ -19,4 +20,5 @@ public record SqlEnvironment(
         Transport transport,
         NodeResources resources,
         ConnectorHost connectors,
-        Clock clock) {}
+        Clock clock,
+        boolean requiresPassword) {}

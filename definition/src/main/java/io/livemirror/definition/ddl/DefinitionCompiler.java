@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class DefinitionCompiler {
     private final SourceStatements sources;
 
-    public DefinitionCompiler(SourceStatements sources) {
+    private final boolean requiresPassword;
+
+    public DefinitionCompiler(SourceStatements sources, boolean requiresPassword) {
         this.sources = sources;
+        this.requiresPassword = requiresPassword;
     }
 
     public CatalogChange compileStatement(
@@ -45,6 +48,11 @@ public final class DefinitionCompiler {
             // The role can lose its rights, or be dropped, between the statement and the commit.
             requirePermission(statement, editor.getCatalog().roles().get(role.id()));
             change.edit().apply(editor, notices);
+            if (requiresPassword && !RoleStatements.hasAdministratorWithPassword(editor.getCatalog())) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_IN_USE,
+                        "the cluster must keep at least one superuser that can log in and has a password");
+            }
         };
         return new CatalogChange(change.commandTag(), edit);
     }

@@ -20,7 +20,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE ROLE and ALTER ROLE. */
-final class RoleStatements {
+public final class RoleStatements {
     private static final Set<String> RESERVED_NAMES = Set.of("public", "none", "current_user", "session_user");
 
     private RoleStatements() {}
@@ -82,6 +82,11 @@ final class RoleStatements {
                     settings,
                     role.grants()));
         });
+    }
+
+    public static boolean hasAdministratorWithPassword(Catalog catalog) {
+        return catalog.roles().values().stream()
+                .anyMatch(role -> role.administrator() && role.canLogin() && role.scramVerifier() != null);
     }
 
     static void requireAdministrator(Catalog catalog) {

@@ -28,6 +28,7 @@ import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.libc.ThreadPriority;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
+import io.livemirror.definition.ddl.RoleStatements;
 import io.livemirror.definition.security.ScramVerifier;
 import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.objectstore.DirectoryObjectStore;
@@ -166,7 +167,14 @@ final class Node {
                 new ConnectorServices(catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         SqlService sql = addService(new SqlService(new SqlEnvironment(
-                catalogs, queries, host.getWatermarks(), transport, resources, connectors, Clock.SYSTEM)));
+                catalogs,
+                queries,
+                host.getWatermarks(),
+                transport,
+                resources,
+                connectors,
+                Clock.SYSTEM,
+                security != null)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
         addService(Balancer.start(catalogs, transport, () -> host.callNode(LoadReport::collect)));
         PeerCalls peerCalls = new PeerCalls(transport);
@@ -235,14 +243,21 @@ final class Node {
                         nodeId, peer == null ? null : InetSocketAddress.createUnresolved(peer.host(), peer.peerPort()));
     }
 
-    /** In a new secure cluster, gives the administrator its first password. */
+    /** Gives the first superuser its first password, unless a superuser has one: then its absence is intended. */
     private void setFirstPassword(CatalogService catalogs) throws IOException {
-        RoleDefinition administrator = catalogs.getCatalog().findRole(Catalog.DEFAULT_NAME);
-        if (security != null && administrator != null && administrator.scramVerifier() == null) {
-            String verifier = ScramVerifier.fromPassword(security.readAdministratorPassword())
-                    .format();
-            catalogs.update(editor -> editor.putRole(administrator.withScramVerifier(verifier)));
+        if (security == null || RoleStatements.hasAdministratorWithPassword(catalogs.getCatalog())) {
+            return;
         }
+        String verifier =
+                ScramVerifier.fromPassword(security.readAdministratorPassword()).format();
+        catalogs.update(editor -> {
+            RoleDefinition administrator = editor.getCatalog().findRole(Catalog.DEFAULT_NAME);
+            if (administrator != null
+                    && administrator.scramVerifier() == null
+                    && !RoleStatements.hasAdministratorWithPassword(editor.getCatalog())) {
+                editor.putRole(administrator.withScramVerifier(verifier));
+            }
+        });
     }
 
     private StorageEngine openStorage(DataDirectory directory, ObjectStore objectStore) throws IOException {
