@@ -56,6 +56,11 @@
       <artifactId>commons-csv</artifactId>
       <version>1.14.1</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>19.0.0</version>
+    </dependency>
     <!-- Parquet's reader loads a few Hadoop classes. Hadoop's runtime is not needed. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>

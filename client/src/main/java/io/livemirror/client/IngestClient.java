@@ -10,10 +10,15 @@ import io.livemirror.protocol.transport.EventLoops;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +32,9 @@ public final class IngestClient implements AutoCloseable {
     private final Connector connector;
     private final EventLoopGroup eventLoops;
     private final SenderLoop senderLoop;
+    private final Set<BlockingQueue<Object>> pendingOutcomes = ConcurrentHashMap.newKeySet();
     private volatile boolean hasReachedCluster;
+    private volatile boolean isClosed;
 
     private record Response(IngestMessage.Directory directory, Description description) {}
 
@@ -45,7 +52,20 @@ public final class IngestClient implements AutoCloseable {
 
     /** Fetches the current definitions of all tables, with the former names of their columns. */
     public Description describeCluster() {
-        return fetchDescription(null).description();
+        Response response = fetchDescription(null);
+        // A node that is cut off describes an earlier catalog, in which a name can mean another table.
+        long newestVersion = findNewestVersion(response.directory());
+        long deadlineNanos = System.nanoTime() + options.outageTimeout().toNanos();
+        while (response.directory().catalogVersion() < newestVersion) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new LivemirrorException(
+                        SqlState.CONNECTION_FAILURE, "cannot reach a node that has catalog version " + newestVersion);
+            }
+            LockSupport.parkNanos(RETRY_DELAY.toNanos());
+            connector.rotateServers();
+            response = fetchDescription(null);
+        }
+        return response.description();
     }
 
     /** Fetches the current definitions of all tables. */
@@ -77,8 +97,30 @@ public final class IngestClient implements AutoCloseable {
     /** Closes all connections. Changes that are not saved by then may be lost; see {@link SourceWriter#awaitSaved}. */
     @Override
     public void close() {
+        isClosed = true;
+        pendingOutcomes.forEach(outcomes -> outcomes.add("the client is closed"));
         senderLoop.closeSenders();
         EventLoops.stop(eventLoops);
+    }
+
+    /** Returns the highest catalog version among a majority of the nodes, or all that answer. */
+    private long findNewestVersion(IngestMessage.Directory first) {
+        int majorityCount = first.addresses().size() / 2 + 1;
+        Set<Integer> nodeIds = new HashSet<>(Set.of(first.nodeId()));
+        long newestVersion = first.catalogVersion();
+        if (majorityCount == 1) {
+            return newestVersion;
+        }
+        // A session starts with the node's directory, without the definitions.
+        try (Requests requests = new Requests(List.copyOf(connector.getServers()), null, true)) {
+            for (int count = requests.connections.size(); count > 0 && nodeIds.size() < majorityCount; count--) {
+                if (requests.takeOutcome() instanceof IngestMessage.Directory directory) {
+                    nodeIds.add(directory.nodeId());
+                    newestVersion = Math.max(newestVersion, directory.catalogVersion());
+                }
+            }
+        }
+        return newestVersion;
     }
 
     /**
@@ -90,17 +132,18 @@ public final class IngestClient implements AutoCloseable {
         Set<String> causes = new LinkedHashSet<>();
         for (int attemptCount = 1; ; attemptCount++) {
             for (String server : connector.getServers()) {
-                CompletableFuture<IngestMessage.Directory> directory = new CompletableFuture<>();
-                IngestMessage response = sendRequest(server, sourceName, directory, causes);
-                if (response instanceof Description description) {
-                    senderLoop.addAdvertisedAddresses(directory.join());
-                    senderLoop.addReachedAddress(directory.join().nodeId(), server);
-                    hasReachedCluster = true;
-                    connector.addServers(description.servers());
-                    return new Response(directory.join(), description);
-                }
-                if (response instanceof Failure failure) {
-                    throw failure.toException();
+                try (Requests requests = new Requests(List.of(server), sourceName, false)) {
+                    switch (requests.takeOutcome()) {
+                        case Response response -> {
+                            senderLoop.addAdvertisedAddresses(response.directory());
+                            senderLoop.addReachedAddress(response.directory().nodeId(), server);
+                            hasReachedCluster = true;
+                            connector.addServers(response.description().servers());
+                            return response;
+                        }
+                        case Failure failure -> throw failure.toException();
+                        case Object cause -> causes.add(cause.toString());
+                    }
                 }
             }
             if ((!hasReachedCluster && attemptCount == FIRST_CONTACT_ATTEMPT_COUNT)
@@ -113,39 +156,79 @@ public final class IngestClient implements AutoCloseable {
         }
     }
 
-    private @Nullable IngestMessage sendRequest(
-            String server,
-            @Nullable String sourceName,
-            CompletableFuture<IngestMessage.Directory> directory,
-            Set<String> causes) {
-        CompletableFuture<Object> outcome = new CompletableFuture<>();
-        Channel connection = connector.connect(
-                eventLoops.next(),
-                server,
-                sourceName,
-                false,
-                REQUEST_TIMEOUT_MILLIS,
-                new Connector.ConnectionListener() {
-                    @Override
-                    public void onMessage(Channel unused, IngestMessage message) {
-                        if (message instanceof IngestMessage.Directory received) {
-                            directory.complete(received);
-                        } else if (!(message instanceof IngestMessage.KeepAlive)) {
-                            outcome.complete(message);
-                        }
-                    }
+    /** One request to each of some servers. An outcome is a response, a session's directory, a failure or a cause of closing. */
+    private final class Requests implements AutoCloseable {
+        private final BlockingQueue<Object> outcomes = new LinkedBlockingQueue<>();
+        private final List<Channel> connections = new ArrayList<>();
 
-                    @Override
-                    public void onClosed(String cause) {
-                        outcome.complete(cause);
-                    }
-                });
-        Object result = outcome.join();
-        var _ = connection.close();
-        if (result instanceof IngestMessage response) {
-            return response;
+        Requests(List<String> servers, @Nullable String sourceName, boolean startsSession) {
+            requireOpen();
+            for (String server : servers) {
+                connections.add(connector.connect(
+                        eventLoops.next(),
+                        server,
+                        sourceName,
+                        startsSession,
+                        REQUEST_TIMEOUT_MILLIS,
+                        new OutcomeListener(outcomes, startsSession)));
+            }
+            pendingOutcomes.add(outcomes);
         }
-        causes.add(result.toString());
-        return null;
+
+        Object takeOutcome() {
+            requireOpen();
+            try {
+                Object outcome = outcomes.take();
+                requireOpen();
+                return outcome;
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new LivemirrorException(SqlState.QUERY_CANCELED, "the client's thread was interrupted", e);
+            }
+        }
+
+        @Override
+        public void close() {
+            pendingOutcomes.remove(outcomes);
+            if (!isClosed) {
+                connections.forEach(connection -> {
+                    var _ = connection.close();
+                });
+            }
+        }
+
+        private void requireOpen() {
+            if (isClosed) {
+                throw new LivemirrorException(SqlState.CONNECTION_FAILURE, "the client is closed");
+            }
+        }
+    }
+
+    /** Reports only the first outcome of its connection. */
+    private static final class OutcomeListener implements Connector.ConnectionListener {
+        private final CompletableFuture<Object> outcome = new CompletableFuture<>();
+        private final boolean startsSession;
+        private IngestMessage.@Nullable Directory directory;
+
+        OutcomeListener(BlockingQueue<Object> outcomes, boolean startsSession) {
+            this.startsSession = startsSession;
+            var _ = outcome.thenAccept(outcomes::add);
+        }
+
+        @Override
+        public void onMessage(Channel connection, IngestMessage message) {
+            if (message instanceof IngestMessage.Directory received && !startsSession) {
+                directory = received;
+            } else if (message instanceof Description description && directory != null) {
+                outcome.complete(new Response(directory, description));
+            } else if (!(message instanceof IngestMessage.KeepAlive)) {
+                outcome.complete(message);
+            }
+        }
+
+        @Override
+        public void onClosed(String cause) {
+            outcome.complete(cause);
+        }
     }
 }

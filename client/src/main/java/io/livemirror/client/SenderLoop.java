@@ -39,6 +39,7 @@ final class SenderLoop implements SenderNetwork {
     private final AtomicBoolean isTickScheduled = new AtomicBoolean();
     private final Int2IntCounterMap connectionCounts = new Int2IntCounterMap(0);
     private volatile long tickMicros = getMicros() - TICK_MICROS;
+    private volatile boolean isClosed;
     private String lastConnectionError = "no leader";
 
     SenderLoop(EventLoop eventLoop, Connector connector) {
@@ -90,6 +91,9 @@ final class SenderLoop implements SenderNetwork {
 
     void addSender(long senderId, SourceSender sender) {
         senders.put(senderId, sender);
+        if (isClosed) {
+            sender.close();
+        }
     }
 
     void removeSender(long senderId, SourceSender sender) {
@@ -98,6 +102,7 @@ final class SenderLoop implements SenderNetwork {
 
     /** Closes all senders, and sends their last messages. */
     void closeSenders() {
+        isClosed = true;
         senders.values().forEach(SourceSender::close);
         if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(this::runTick);

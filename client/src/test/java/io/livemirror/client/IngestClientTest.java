@@ -58,15 +58,35 @@ class IngestClientTest {
         }
     }
 
-    /** Starts a server that closes the connection unless {@code isAnswered} accepts the request's number, counted from 1. */
+    @Test
+    void descriptionComesFromANodeWithTheNewestCatalog() {
+        IngestMessage.Description newest = new IngestMessage.Description(List.of(), List.of(), Map.of(7, Map.of()));
+        Map<Integer, String> addresses = Map.of(1, "127.0.0.1:1", 2, "127.0.0.1:1", 3, "127.0.0.1:1");
+        List<String> servers = List.of(
+                startServer(new IngestMessage.Directory(1, addresses, 0, 4), DESCRIPTION, _ -> true),
+                startServer(new IngestMessage.Directory(2, addresses, 0, 5), newest, _ -> true));
+        try (IngestClient client = IngestClient.connect(servers)) {
+            assertThat(client.describeCluster()).isEqualTo(newest);
+        }
+    }
+
     private IngestClient connectToServer(IntPredicate isAnswered) {
+        return IngestClient.connect(
+                List.of(startServer(new IngestMessage.Directory(1, Map.of(), 0, 1), DESCRIPTION, isAnswered)));
+    }
+
+    /** Starts a server that closes the connection unless {@code isAnswered} accepts the request's number, counted from 1. */
+    private String startServer(IngestMessage.Directory directory, IngestMessage description, IntPredicate isAnswered) {
         Channel listener = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel socket) {
-                        socket.pipeline().addLast(IngestCodec.createForServer(), new RequestHandler(isAnswered));
+                        socket.pipeline()
+                                .addLast(
+                                        IngestCodec.createForServer(),
+                                        new RequestHandler(directory, description, isAnswered));
                     }
                 })
                 .bind("127.0.0.1", 0)
@@ -76,21 +96,26 @@ class IngestClientTest {
         EmbeddedChannel codec = new EmbeddedChannel(IngestCodec.createForClient());
         codec.writeOutbound(DESCRIPTION);
         codec.writeInbound(codec.outboundMessages().remove());
-        return IngestClient.connect(List.of("127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort()));
+        return "127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
     private final class RequestHandler extends SimpleChannelInboundHandler<IngestMessage.Request> {
         private final IntPredicate isAnswered;
 
-        RequestHandler(IntPredicate isAnswered) {
+        private final IngestMessage.Directory directory;
+        private final IngestMessage description;
+
+        RequestHandler(IngestMessage.Directory directory, IngestMessage description, IntPredicate isAnswered) {
+            this.directory = directory;
+            this.description = description;
             this.isAnswered = isAnswered;
         }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, IngestMessage.Request request) {
             if (isAnswered.test(requestCount.incrementAndGet())) {
-                var _ = context.write(new IngestMessage.Directory(1, Map.of(), 0, 1));
-                var _ = context.writeAndFlush(DESCRIPTION);
+                var _ = context.write(directory);
+                var _ = context.writeAndFlush(description);
             } else {
                 var _ = context.close();
             }

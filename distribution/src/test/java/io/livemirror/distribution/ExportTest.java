@@ -68,6 +68,20 @@ class ExportTest {
     }
 
     @Test
+    void commandsUseUtf8InThePosixLocale() throws Exception {
+        // The shell passes the bytes, which this JVM would encode by its own locale.
+        String script = "LC_ALL=C exec bin/livemirror sql --port %d -c \"$(printf \"SELECT upper('M%snchen')\")\"";
+        int port = cluster.getNode(1).sqlPort();
+        ProcessBuilder shell = new ProcessBuilder().directory(Commands.HOME.toFile());
+        assertThat(Commands.run(shell.command("bash", "-c", script.formatted(port, "\\303\\274")), "")
+                        .requireSuccess())
+                .contains("MÜNCHEN");
+        assertThat(Commands.run(shell.command("bash", "-c", script.formatted(port, "\\374")), "")
+                        .requireFailure())
+                .contains("not valid UTF-8");
+    }
+
+    @Test
     void csvKeepsTelephoneNumbersAndEscapesSignedFormulas() throws Exception {
         Path file = directory.resolve("signed.csv");
         export("--query", "SELECT '+49 (171) 555-01' AS a, '-3' AS b, '+SUM(A1)' AS c", file)

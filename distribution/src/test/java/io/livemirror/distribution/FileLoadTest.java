@@ -7,6 +7,7 @@ import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
+import io.livemirror.distribution.fixture.TestTools;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -153,6 +155,47 @@ class FileLoadTest {
                 "SELECT count(*), count(note), price, b, r, big, day, tm, ts, ns, u, bytes, unsigned FROM item GROUP BY 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13",
                 "25000|12500|-1.25|t|0.1|-1234567890123456789012345678.91|infinity|10:00:00.000001|1969-12-31 23:59:59.5"
                         + "|2027-01-06 10:00:00.000002+00|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|\\x00ff|4294967295");
+    }
+
+    @Test
+    void csvValueIsLoadedAsMeantOrRefused() throws Exception {
+        cluster.execute("""
+                DROP TABLE item; CREATE TABLE item (code text, size numeric DEFAULT 0, fee money, days date[], PRIMARY KEY (code, size))""");
+        Map<String, String> causesByContent = Map.of(
+                "code;fee\na;1,250\n", "decimals or thousands",
+                "code;fee\na;$1,25\n", "does not separate groups",
+                "code;fee\na;1.234,56\n", "does not separate groups",
+                "code;size\na;1.250\nb;2,5\n", "has decimal commas",
+                "code,days\na,{06/01/2027}\n", "YYYY-MM-DD",
+                "code,size\na,1.0\na,1.00\n", "same primary key");
+        for (Map.Entry<String, String> refusal : causesByContent.entrySet()) {
+            assertThat(load(writeFile("refused.csv", refusal.getKey())).requireFailure())
+                    .contains(refusal.getValue());
+        }
+        load(
+                        writeFile("semicolon.csv", "code;fee\na;1,25\n\"\";\n;\n"),
+                        writeFile("comma.csv", "code,fee\nb,\"1,250\"\n"))
+                .requireSuccess();
+        waitForRows("SELECT code, fee FROM item ORDER BY 1", "|null", "a|$1.25", "b|$1,250.00");
+    }
+
+    @Test
+    void parquetValuesFollowTheColumnsType() throws Exception {
+        cluster.execute("ALTER TABLE item ADD span interval, ADD amount numeric, ADD ts timestamp, ADD missing text");
+        Path file = directory.resolve("arrow.parquet");
+        Commands.run(
+                        new ProcessBuilder(
+                                TestTools.findProgram("adbc-client", "python").toString(), "-", file.toString()),
+                        """
+                        import sys, pyarrow as a, pyarrow.parquet
+                        a.parquet.write_table(a.table({"id": [1e15 + 1], "note": [b"created"], "span": a.array([-7_200_001], a.duration("ms")),
+                            "amount": a.array([19.99], a.float32()), "ts": a.array([2**63 - 1], a.timestamp("ns")), "missing": [None]}), sys.argv[1])
+                        """)
+                .requireSuccess();
+        load(file).requireSuccess();
+        waitForRows(
+                "SELECT id, note, span, amount, ts, missing FROM item",
+                "1000000000000001|created|-02:00:00.001|19.99|2262-04-11 23:47:16.854776|null");
     }
 
     @Test

@@ -24,11 +24,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Senders that keep running while definitions change, other senders start, nodes fail and large rows arrive. */
@@ -123,11 +125,107 @@ class LiveSenderTest {
     @Test
     void loadFailsIfItsTableWasReplaced(@TempDir Path directory) throws Exception {
         Path file = Files.writeString(directory.resolve("item.csv"), "id,amount\n1,1.5\n");
+        FileLoader loader = new FileLoader(client, "item", new CsvOptions(null, null));
+        cluster.execute("DROP TABLE item; CREATE TABLE item (id bigint PRIMARY KEY, amount numeric)");
+        assertThatThrownBy(() -> loader.loadFiles("shard", List.of(file))).hasMessageContaining("has been dropped");
+    }
+
+    @Test
+    void loadDoesNotTruncateARenamedTableOrEndTheWriterIfRefused(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("item.csv"), "id,amount\n9,1.5\n");
+        Path invalidFile = Files.writeString(directory.resolve("invalid.csv"), "id,amount\n9,x\n");
+        ChangeRow row = new ChangeRow(client.getTable("item"));
         try (SourceWriter writer = client.openSource("shard")) {
-            FileLoader loader = new FileLoader(writer, client.getTable("item"), new CsvOptions(null, null));
-            cluster.execute("DROP TABLE item; CREATE TABLE item (id bigint PRIMARY KEY, amount numeric)");
-            assertThatThrownBy(() -> loader.loadFiles(List.of(file))).hasMessageContaining("has been dropped");
+            FileLoader loader = new FileLoader(client, "item", new CsvOptions(null, null));
+            assertThatThrownBy(() -> loader.loadFiles("shard", List.of(invalidFile)))
+                    .hasMessageContaining("line 2");
+            saveRow(writer, row, "1");
+            cluster.execute("ALTER TABLE item RENAME TO archive; CREATE TABLE item (id bigint PRIMARY KEY)");
+            assertThatThrownBy(() -> loader.loadFiles("shard", List.of(file))).hasMessageContaining("renamed");
+            saveRow(writer, row, "2");
+            Waits.waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM archive ORDER BY id"))
+                    .containsExactly("1", "2"));
+        } finally {
+            cluster.execute("DROP TABLE IF EXISTS archive");
         }
+    }
+
+    @Test
+    void writerIsRefusedIfItRoundedElementsOfAWidenedArray() throws Exception {
+        cluster.execute("ALTER TABLE item ADD times timestamp(0)[]");
+        ChangeRow row = new ChangeRow(client.getTable("item"));
+        try (SourceWriter writer = client.openSource("shard")) {
+            cluster.execute("ALTER TABLE item ALTER times TYPE timestamp(6)[]");
+            row.setText(2, "{\"2027-01-06 10:00:00\",NULL}");
+            saveRow(writer, row, "1");
+            row.setText(2, "{\"2027-01-06 10:00:00.654321\"}");
+            assertThatThrownBy(() -> saveRow(writer, row, "2")).hasMessageContaining("was rounded");
+        }
+    }
+
+    @Test
+    void ingestSkipsItsOwnRedeliveryAfterARenameAndFindsANewTableByItsExactName() throws Exception {
+        Process ingest = Commands.prepareLivemirror(
+                        "ingest", "--servers", cluster.getIngestAddresses().getFirst(), "--source", "shard")
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        String insert = "{'op':'insert','table':'%s','row':{'id':%d,'amount':1}}";
+        String first = ChangeLog.formatTransaction(1, 1, insert.formatted("item", 1));
+        try (Writer input = ingest.outputWriter()) {
+            input.append(first).append(ChangeLog.formatHeartbeat(1)).flush();
+            Waits.waitUntil(
+                    () -> assertThat(cluster.queryRows("SELECT id FROM item")).containsExactly("1"));
+            cluster.execute("CREATE TABLE \"Item\" (id bigint PRIMARY KEY, amount integer)");
+            input.append(ChangeLog.formatTransaction(2, 2, insert.formatted("Item", 2)))
+                    .append(ChangeLog.formatHeartbeat(2))
+                    .flush();
+            Waits.waitUntil(() ->
+                    assertThat(cluster.queryRows("SELECT id FROM \"Item\"")).containsExactly("2"));
+            cluster.execute("DROP TABLE \"Item\"; ALTER TABLE item RENAME TO article");
+            input.append(ChangeLog.formatTransaction(3, 3, insert.formatted("article", 3)))
+                    .append(first)
+                    .append(ChangeLog.formatTransaction(4, 4, insert.formatted("article", 4)));
+        }
+        assertThat(ingest.errorReader().lines()).noneMatch(line -> line.contains("does not exist"));
+        assertThat(ingest.waitFor()).isZero();
+        cluster.execute("ALTER TABLE article RENAME TO item");
+        Waits.waitUntil(() ->
+                assertThat(cluster.queryRows("SELECT id FROM item ORDER BY id")).containsExactly("1", "3", "4"));
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void callsFailAfterTheClientIsClosed() throws Exception {
+        IngestClient closed = cluster.createIngestClient();
+        SourceWriter writer = closed.openSource("shard");
+        closed.close();
+        assertThatThrownBy(() -> closed.getTable("item")).hasMessageContaining("is closed");
+        assertThatThrownBy(() -> closed.openSource("shard")).hasMessageContaining("is closed");
+        assertThatThrownBy(writer::reopenSource).hasMessageContaining("is closed");
+    }
+
+    @Test
+    void idleIngestKeepsNoSavedHeartbeats() throws Exception {
+        Process ingest = Commands.prepareLivemirror(
+                        "ingest", "--servers", cluster.getIngestAddresses().getFirst(), "--source", "shard")
+                .start();
+        try (Writer input = ingest.outputWriter()) {
+            for (int timestamp = 1; timestamp <= 100; timestamp++) {
+                input.append(" ".repeat(1 << 20)).append(ChangeLog.formatHeartbeat(timestamp));
+            }
+            input.flush();
+            assertThat(ingest.inputReader().lines().anyMatch(line -> line.contains("\"watermark\":100}")))
+                    .isTrue();
+            try (Stream<Path> descriptors = Files.list(Path.of("/proc/%d/fd".formatted(ingest.pid())))) {
+                for (Path descriptor : descriptors.toList()) {
+                    if (descriptor.toFile().length() > 1 << 20) {
+                        assertThat(Files.readSymbolicLink(descriptor).toString())
+                                .doesNotEndWith("(deleted)");
+                    }
+                }
+            }
+        }
+        assertThat(ingest.waitFor()).isZero();
     }
 
     @Test

@@ -13,13 +13,16 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Copies a JSON Lines change log to a batch builder, flushing whenever the input pauses. */
+/** Copies a JSON Lines change log to a batch builder, flushing committed transactions whenever the input pauses. */
 public final class ChangeLogReader {
     private final ChangeBatchBuilder writer;
     private final Supplier<Description> tableSupplier;
@@ -30,12 +33,21 @@ public final class ChangeLogReader {
     private long openTimestamp;
     private @Nullable Long lastCommitTimestamp;
 
+    /** The table names that matched only in lower case, even after the definitions were fetched again. */
+    private final Set<String> foldedTableNames = new HashSet<>();
+
     private CommitListener commitListener = (_, _, _) -> {};
+    private HeartbeatListener heartbeatListener = (_, _) -> {};
     private long openSequence;
     private long previousLineNumber;
-    private long savedSequence;
-    private long savedWatermarkMicros;
+    private LongSupplier savedSequence = () -> 0;
+    private LongSupplier savedWatermarkMicros = () -> 0;
     private boolean lineNamesTable;
+    private boolean hasRejectedChange;
+
+    interface HeartbeatListener {
+        void onHeartbeat(long timestampMicros, LineReader line);
+    }
 
     interface CommitListener {
         void onCommit(long sequence, long commitTimestamp, LineReader line);
@@ -49,16 +61,18 @@ public final class ChangeLogReader {
 
     /**
      * Copies all of {@code input}, then adds a heartbeat for the last commit. At an invalid record it discards that
-     * transaction, adds the same heartbeat and throws an error that names the line.
+     * transaction, adds the same heartbeat unless that would cover it, and throws an error that names the line.
      */
     public void copyRecords(InputStream input) throws IOException {
         try {
-            copyLines(new LineReader(input, previousLineNumber, writer::flush));
+            copyLines(new LineReader(input, previousLineNumber, writer::flushCommitted));
         } finally {
-            if (writer.isInTransaction()) {
+            // A heartbeat would claim that the discarded transaction does not exist, if it has the same timestamp.
+            boolean isOpen = writer.isInTransaction();
+            if (isOpen) {
                 writer.rollback();
             }
-            if (lastCommitTimestamp != null) {
+            if (lastCommitTimestamp != null && !(isOpen && openTimestamp == lastCommitTimestamp)) {
                 writer.heartbeat(lastCommitTimestamp);
             }
         }
@@ -72,9 +86,18 @@ public final class ChangeLogReader {
     }
 
     /** Identifies the redelivered transactions, whose changes need not match the current definitions. */
-    void setSavedProgress(long sequence, long watermarkMicros) {
+    void setSavedProgress(LongSupplier sequence, LongSupplier watermarkMicros) {
         savedSequence = sequence;
         savedWatermarkMicros = watermarkMicros;
+    }
+
+    void setHeartbeatListener(HeartbeatListener listener) {
+        heartbeatListener = listener;
+    }
+
+    /** Returns whether the rejected change is a redelivery of a transaction that has been saved since. */
+    boolean hasRejectedRedelivery() {
+        return hasRejectedChange && isLastTransactionSaved();
     }
 
     boolean hasStaleDefinitions() {
@@ -107,15 +130,20 @@ public final class ChangeLogReader {
             }
         } catch (LivemirrorException e) {
             if (!lineNamesTable || !isInSavedTransaction()) {
+                hasRejectedChange = lineNamesTable && writer.isInTransaction();
                 throw e;
             }
             skipTransaction(line);
         }
     }
 
-    /** The last saved commit is at most 1 microsecond after the watermark. A later one means that the source was reset. */
     private boolean isInSavedTransaction() {
-        return writer.isInTransaction() && openSequence <= savedSequence && openTimestamp - 1 <= savedWatermarkMicros;
+        return writer.isInTransaction() && isLastTransactionSaved();
+    }
+
+    /** The last saved commit is at most 1 microsecond after the watermark. A later one means that the source was reset. */
+    private boolean isLastTransactionSaved() {
+        return openSequence <= savedSequence.getAsLong() && openTimestamp - 1 <= savedWatermarkMicros.getAsLong();
     }
 
     /** Sends none of the open transaction, so a log that a recovery has shortened reports a gap instead of saving a part. */
@@ -168,27 +196,39 @@ public final class ChangeLogReader {
             if (isInSavedTransaction() && !schemas.isEmpty()) {
                 throw e;
             }
-            Description description = tableSupplier.get();
-            if (description.tables().equals(schemas)) {
+            if (!refreshDefinitions()) {
                 throw e;
-            }
-            schemas = description.tables();
-            tables.clear();
-            for (TableSchema schema : schemas) {
-                RowParser table =
-                        new RowParser(schema, description.formerColumnIds().getOrDefault(schema.id(), Map.of()));
-                tables.put(schema.formatName(), table);
-                tables.put(schema.schemaName() + "." + schema.name(), table);
             }
             return ChangeRecord.parse(line, this::findTable);
         }
+    }
+
+    /** Returns whether the definitions have changed. */
+    private boolean refreshDefinitions() {
+        Description description = tableSupplier.get();
+        if (description.tables().equals(schemas)) {
+            return false;
+        }
+        schemas = description.tables();
+        tables.clear();
+        for (TableSchema schema : schemas) {
+            RowParser table =
+                    new RowParser(schema, description.formerColumnIds().getOrDefault(schema.id(), Map.of()));
+            tables.put(schema.formatName(), table);
+            tables.put(schema.schemaName() + "." + schema.name(), table);
+        }
+        return true;
     }
 
     private RowParser findTable(String name) {
         lineNamesTable = true;
         RowParser table = tables.get(name);
         if (table == null) {
-            table = tables.get(name.toLowerCase(Locale.ROOT));
+            String foldedName = name.toLowerCase(Locale.ROOT);
+            if (tables.containsKey(foldedName) && foldedTableNames.add(name)) {
+                refreshDefinitions();
+            }
+            table = tables.getOrDefault(name, tables.get(foldedName));
         }
         if (table == null) {
             throw new LivemirrorException(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(name));
@@ -216,7 +256,11 @@ public final class ChangeLogReader {
                 writer.commit();
                 recordCommit(line);
             }
-            case "heartbeat" -> writer.heartbeat(requireField(parsed.timestamp, "timestamp"));
+            case "heartbeat" -> {
+                long timestampMicros = requireField(parsed.timestamp, "timestamp");
+                writer.heartbeat(timestampMicros);
+                heartbeatListener.onHeartbeat(timestampMicros, line);
+            }
             default ->
                 throw createInvalid(
                         "op \"%s\" is unknown; expected begin, insert, update, delete, truncate, load_begin, load_end, commit or heartbeat"

@@ -22,9 +22,14 @@ public final class ChangeLogSender {
     private final IngestClient client;
     private final RewindableInput input;
     private final Queue<Commit> unsavedCommits = new ArrayDeque<>();
+    /** The heartbeats after the last commit. A later commit releases their lines anyway. */
+    private final Queue<Heartbeat> unsavedHeartbeats = new ArrayDeque<>();
+
     private Commit savedCommit = new Commit(0, null, 0, 0);
 
-    /** The end of a transaction in the input. */
+    private record Heartbeat(long timestampMicros, long lineNumber, long endOffset) {}
+
+    /** The end of a transaction in the input, or of the heartbeats that follow it. */
     private record Commit(long sequence, @Nullable Long timestamp, long lineNumber, long endOffset) {}
 
     public ChangeLogSender(IngestClient client, InputStream changeLog) {
@@ -63,23 +68,27 @@ public final class ChangeLogSender {
     private boolean trySendRemainder(SourceWriter writer) throws IOException {
         writer.requireCurrentDefinitions();
         unsavedCommits.clear();
+        unsavedHeartbeats.clear();
         long startOffset = savedCommit.endOffset();
         ChangeLogReader reader = new ChangeLogReader(writer, client::describeCluster);
-        reader.setSavedProgress(writer.getSavedSequence(), writer.getWatermark());
+        reader.setSavedProgress(writer::getSavedSequence, writer::getWatermark);
+        reader.setHeartbeatListener((timestampMicros, line) -> {
+            long endOffset = startOffset + line.getEndOffset();
+            unsavedHeartbeats.add(new Heartbeat(timestampMicros, line.getLineNumber(), endOffset));
+            limitRetainedInput(writer, endOffset);
+        });
         reader.resumeAfter(savedCommit.lineNumber(), savedCommit.timestamp(), (sequence, timestamp, line) -> {
             unsavedCommits.add(
                     new Commit(sequence, timestamp, line.getLineNumber(), startOffset + line.getEndOffset()));
-            if (startOffset + line.getEndOffset() - savedCommit.endOffset() > input.getMemoryLimit() * 3 / 4) {
-                writer.awaitSaved(NO_TIMEOUT);
-            }
-            releaseSavedLines(writer);
+            unsavedHeartbeats.clear();
+            limitRetainedInput(writer, startOffset + line.getEndOffset());
         });
         try {
             try {
                 reader.copyRecords(input);
             } catch (LivemirrorException e) {
                 writer.awaitSaved(NO_TIMEOUT);
-                if (reader.hasStaleDefinitions()) {
+                if (reader.hasRejectedRedelivery() || reader.hasStaleDefinitions()) {
                     return false;
                 }
                 throw e;
@@ -94,10 +103,24 @@ public final class ChangeLogSender {
         }
     }
 
+    private void limitRetainedInput(SourceWriter writer, long endOffset) {
+        if (endOffset - savedCommit.endOffset() > input.getMemoryLimit() * 3 / 4) {
+            writer.awaitSaved(NO_TIMEOUT);
+        }
+        releaseSavedLines(writer);
+    }
+
     private void releaseSavedLines(SourceWriter writer) {
         Commit previous = savedCommit;
         while (!unsavedCommits.isEmpty() && unsavedCommits.element().sequence() <= writer.getSavedSequence()) {
             savedCommit = unsavedCommits.remove();
+        }
+        while (unsavedCommits.isEmpty()
+                && !unsavedHeartbeats.isEmpty()
+                && unsavedHeartbeats.element().timestampMicros() <= writer.getWatermark()) {
+            Heartbeat saved = unsavedHeartbeats.remove();
+            savedCommit =
+                    new Commit(savedCommit.sequence(), savedCommit.timestamp(), saved.lineNumber(), saved.endOffset());
         }
         if (savedCommit.endOffset() > previous.endOffset()) {
             input.releaseBefore(savedCommit.endOffset());

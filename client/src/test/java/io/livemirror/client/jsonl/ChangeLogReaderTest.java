@@ -8,6 +8,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
+import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.ingest.IngestMessage.Description;
 import java.io.ByteArrayInputStream;
@@ -84,6 +85,39 @@ class ChangeLogReaderTest {
                 .isInstanceOf(LivemirrorException.class)
                 .hasMessageContaining(expectedMessage);
         assertThat(batches).isEqualTo(expected);
+    }
+
+    @Test
+    void closingHeartbeatDoesNotCoverADiscardedTransaction() {
+        String begin = CLEAN_LOG.lines().findFirst().orElseThrow().replace("\"sequence\":1", "\"sequence\":2");
+        List<Long> heartbeats = new ArrayList<>();
+        ChangeLogReader reader = createReader((header, _) -> heartbeats.add(header.heartbeatTimestamp()));
+        assertThatThrownBy(() -> reader.copyRecords(new ByteArrayInputStream((CLEAN_LOG + begin).getBytes(UTF_8))))
+                .hasMessageContaining("ends inside");
+        assertThat(heartbeats).containsExactly(BatchHeader.NO_HEARTBEAT);
+    }
+
+    @Test
+    void pausesInsideATransactionEmitNoFragments() throws IOException {
+        List<Boolean> openFlags = new ArrayList<>();
+        ChangeLogReader reader = createReader((header, _) -> openFlags.add(header.endsInsideTransaction()));
+        reader.copyRecords(new ByteArrayInputStream(CLEAN_LOG.getBytes(UTF_8)) {
+            @Override
+            public synchronized int read(byte[] target, int start, int length) {
+                return super.read(target, start, 1);
+            }
+
+            @Override
+            public synchronized int available() {
+                return 0;
+            }
+        });
+        assertThat(openFlags).containsExactly(false, false);
+    }
+
+    private static ChangeLogReader createReader(ChangeBatchBuilder.BatchConsumer consumer) {
+        return new ChangeLogReader(
+                new ChangeBatchBuilder(0, consumer), () -> new Description(List.of(TABLE), List.of(), Map.of()));
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,8 +46,19 @@ public final class ArrayText {
     }
 
     /** Passes each element to {@code visitor} without keeping it, and returns the dimensions. */
-    static List<ShapedArray.Dimension> visitElements(String text, Consumer<@Nullable String> visitor) {
+    public static List<ShapedArray.Dimension> visitElements(String text, Consumer<@Nullable String> visitor) {
         return new ArrayText(text, visitor, _ -> {}).readArray();
+    }
+
+    /** Returns the first element that is not null and matches {@code predicate}. */
+    public static @Nullable String findElement(String text, Predicate<String> predicate) {
+        List<String> matches = new ArrayList<>(1);
+        visitElements(text, element -> {
+            if (element != null && matches.isEmpty() && predicate.test(element)) {
+                matches.add(element);
+            }
+        });
+        return matches.isEmpty() ? null : matches.getFirst();
     }
 
     /** Returns the normalized text after {@code mapper} has replaced each element that is not null. It keeps no element. */

@@ -55,6 +55,18 @@ public class ChangeBatchBuilder {
         requiresCurrentDefinitions = true;
     }
 
+    /** Runs {@code changes} and flushes, with the effect of {@link #requireCurrentDefinitions} on those batches alone. */
+    public final void flushUnderCurrentDefinitions(Runnable changes) {
+        boolean wasRequired = requiresCurrentDefinitions;
+        requiresCurrentDefinitions = true;
+        try {
+            changes.run();
+            flush();
+        } finally {
+            requiresCurrentDefinitions = wasRequired;
+        }
+    }
+
     public final boolean isInTransaction() {
         return isInTransaction;
     }
@@ -163,6 +175,13 @@ public class ChangeBatchBuilder {
     public final void flush() {
         if (hasUnflushedRecords) {
             emitBatch(BatchHeader.NO_HEARTBEAT);
+        }
+    }
+
+    /** Like {@link #flush}, unless only a part of the open transaction would be emitted: each part takes a log entry. */
+    public final void flushCommitted() {
+        if (!isInTransaction || transactionCount > 1) {
+            flush();
         }
     }
 

@@ -4,8 +4,9 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.type.Values;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -115,18 +116,21 @@ public final class ChangeRow {
         }
     }
 
-    /** Returns bytes that are equal for two rows if their primary key columns were set to the same values. */
+    /** Returns bytes that are equal for two rows if their primary keys are equal. */
     public byte[] encodeKey() {
         ByteArrayOutputStream key = new ByteArrayOutputStream();
         for (int columnId : schema.keyColumnIds()) {
             int columnIndex = schema.findColumnIndex(columnId);
             key.write(states[columnIndex]);
             if (states[columnIndex] == PRESENT) {
-                key.writeBytes(ByteBuffer.allocate(Long.BYTES)
-                        .putLong(values[columnIndex])
-                        .array());
-                if (!isLongColumn[columnIndex]) {
-                    key.write(arrays[columnIndex], starts[columnIndex], (int) values[columnIndex]);
+                DataType type = getType(columnIndex).getStoredType();
+                if (isLongColumn[columnIndex]) {
+                    key.writeBytes(Values.toBytes(ValueOrder.toKeyLong(type, values[columnIndex])));
+                } else {
+                    byte[] bytes = ValueOrder.toKeyBytes(
+                            type, arrays[columnIndex], starts[columnIndex], (int) values[columnIndex]);
+                    key.writeBytes(Values.toBytes((long) bytes.length));
+                    key.writeBytes(bytes);
                 }
             }
         }

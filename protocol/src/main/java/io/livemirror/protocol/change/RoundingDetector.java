@@ -1,5 +1,6 @@
 package io.livemirror.protocol.change;
 
+import io.livemirror.core.type.ArrayText;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TextFormat;
@@ -14,6 +15,11 @@ final class RoundingDetector {
 
     /** Returns whether parsing the valid {@code text} as {@code type} loses digits or trailing spaces. */
     static boolean isRounded(DataType type, String text) {
+        if (type.kind() == TypeKind.ARRAY) {
+            DataType elementType = type.getElementType();
+            return (elementType.kind() == TypeKind.REAL || elementType.precision() != DataType.UNSPECIFIED)
+                    && ArrayText.findElement(text, element -> isRounded(elementType, element)) != null;
+        }
         if (type.kind() == TypeKind.REAL) {
             return differs(type, DataType.DOUBLE, text);
         }

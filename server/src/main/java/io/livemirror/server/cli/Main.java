@@ -1,6 +1,11 @@
 package io.livemirror.server.cli;
 
 import io.livemirror.server.error.ErrorMessages;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.ServiceLoader;
 import picocli.AutoComplete;
@@ -34,6 +39,12 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (hasUndecodableArgument(arguments)) {
+            System.err.printf(
+                    "livemirror: an argument is not valid %s text; pass UTF-8, and set LC_ALL to a UTF-8 locale%n",
+                    System.getProperty("native.encoding"));
+            System.exit(USAGE_EXIT_CODE);
+        }
         CommandLine commandLine = new CommandLine(new Main());
         // Building the model of a command takes time, so only the named one is built if it is one of these.
         List<Class<?>> namedCommands = BUILT_IN_COMMANDS.stream()
@@ -74,5 +85,19 @@ public final class Main {
             return 1;
         });
         System.exit(commandLine.execute(arguments));
+    }
+
+    /** The JVM replaces undecodable bytes with U+FFFD, so only the original bytes show whether that character was meant. */
+    private static boolean hasUndecodableArgument(String[] arguments) {
+        if (Arrays.stream(arguments).noneMatch(argument -> argument.contains("\uFFFD"))) {
+            return false;
+        }
+        try {
+            var _ = Files.readString(
+                    Path.of("/proc/self/cmdline"), Charset.forName(System.getProperty("native.encoding")));
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
     }
 }

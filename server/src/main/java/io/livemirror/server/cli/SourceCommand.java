@@ -1,7 +1,6 @@
 package io.livemirror.server.cli;
 
 import io.livemirror.client.IngestClient;
-import io.livemirror.client.SourceWriter;
 import io.livemirror.cluster.connector.ConnectorFactory.CheckReport;
 import io.livemirror.server.load.CsvOptions;
 import io.livemirror.server.load.FileLoader;
@@ -92,12 +91,11 @@ final class SourceCommand {
             @Parameters(arity = "1..*", paramLabel = "FILE", description = "A .parquet file, or CSV with a header.")
                     List<Path> files) {
         try (IngestClient client =
-                        new IngestClient(credentials.createCredentials().createClientOptions(servers));
-                SourceWriter writer = client.openSource(sourceName)) {
-            long rowCount = new FileLoader(writer, client.getTable(tableName), new CsvOptions(delimiter, nullText))
-                    .loadFiles(files);
+                new IngestClient(credentials.createCredentials().createClientOptions(servers))) {
+            FileLoader.Result result =
+                    new FileLoader(client, tableName, new CsvOptions(delimiter, nullText)).loadFiles(sourceName, files);
             System.out.println(
-                    "{\"row_count\":%d,\"saved_sequence\":%d}".formatted(rowCount, writer.getSavedSequence()));
+                    "{\"row_count\":%d,\"saved_sequence\":%d}".formatted(result.rowCount(), result.savedSequence()));
         }
         return 0;
     }

@@ -2,11 +2,14 @@ package io.livemirror.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.server.error.ErrorMessages;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -48,6 +51,11 @@ final class SqlCommand implements Callable<Integer> {
             if (commands.isEmpty()) {
                 executeInput(connection);
             }
+        } catch (CharacterCodingException e) {
+            throw new LivemirrorException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "standard input is not UTF-8 text", e);
+        }
+        if (System.out.checkError()) {
+            throw new LivemirrorException(SqlState.IO_ERROR, "cannot write to standard output");
         }
         return 0;
     }
@@ -57,7 +65,7 @@ final class SqlCommand implements Callable<Integer> {
     private static void executeInput(Connection connection) throws IOException, SQLException {
         Console console = System.console();
         boolean isInteractive = console != null && console.isTerminal();
-        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
         StringBuilder pending = new StringBuilder();
         while (true) {
             if (isInteractive) {

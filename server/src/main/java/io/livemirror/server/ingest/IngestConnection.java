@@ -23,6 +23,7 @@ import io.netty.handler.codec.DecoderException;
 import java.net.SocketException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> {
     private static final Logger LOGGER = LoggerFactory.getLogger(IngestConnection.class);
     private static final long KEEP_ALIVE_INTERVAL_MILLIS = 100;
+    private static final long REFRESH_TIMEOUT_MILLIS = 500;
 
     /** How long a connection may exist without a session, before its request or after its last response. */
     private static final long IDLE_TIMEOUT_SECONDS = 30;
@@ -121,7 +123,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             if (request.startsSession()) {
                 socket.eventLoop().execute(() -> startSession(role));
             } else {
-                Catalog catalog = catalogs.getCatalog();
+                Catalog catalog = source == null ? tryRefreshCatalog() : catalogs.getCatalog();
                 var _ = socket.write(createDirectory(catalog, source == null ? 0 : source.id()));
                 sendLastMessage(new IngestMessage.Description(
                         catalog.tables().values().stream()
@@ -137,6 +139,14 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
         } catch (LivemirrorException e) {
             sendLastMessage(IngestMessage.Failure.fromException(e));
         }
+    }
+
+    /** Reads the catalog from the object store if that answers in time. The client also compares the nodes' versions. */
+    private Catalog tryRefreshCatalog() {
+        return CompletableFuture.supplyAsync(catalogs::refresh, Thread::startVirtualThread)
+                .orTimeout(REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> catalogs.getCatalog())
+                .join();
     }
 
     private SourceDefinition findSource(String name, RoleDefinition role) {

@@ -3,6 +3,7 @@ package io.livemirror.server.load;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.MoneyFormat;
 import io.livemirror.core.type.TypeKind;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -37,6 +38,7 @@ final class CsvFileReader implements RowFileReader {
     private static final Pattern DELIMITER_LINE = Pattern.compile("\"?sep=(.)\"?", Pattern.CASE_INSENSITIVE);
     private static final Pattern DECIMAL_COMMA = Pattern.compile("\\s*[-+]?\\d*,\\d+([eE][-+]?\\d+)?\\s*");
     private static final Pattern THOUSANDS_COMMA = Pattern.compile("\\s*[-+]?[1-9]\\d{0,2},\\d{3}\\s*");
+    private static final Pattern THOUSANDS_POINT = Pattern.compile("\\s*[-+]?[1-9]\\d{0,2}\\.\\d{3}\\s*");
     private static final Set<TypeKind> FRACTIONAL_KINDS = Set.of(TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE);
 
     private final char delimiter;
@@ -44,6 +46,8 @@ final class CsvFileReader implements RowFileReader {
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private int columnCount = Integer.MAX_VALUE;
+    private boolean hasSeenDecimalComma;
+    private @Nullable String thousandsPointText;
 
     /** Without a chosen delimiter, a {@code sep=} line or the header shows it. A space after each one in the header marks such spaces as padding. */
     CsvFileReader(Path file, CsvOptions options) throws IOException {
@@ -85,18 +89,42 @@ final class CsvFileReader implements RowFileReader {
                     SqlState.BAD_COPY_FILE_FORMAT,
                     "\\N is ambiguous; use --null '\\N' if it means NULL, or --null '' if it is text");
         }
-        if (!FRACTIONAL_KINDS.contains(type.kind())
-                || text.indexOf(',') < 0
-                || !DECIMAL_COMMA.matcher(text).matches()) {
+        boolean isMoney = type.kind() == TypeKind.MONEY
+                && MoneyFormat.fromType(type).decimalPoint().equals(".");
+        if (!isMoney && !FRACTIONAL_KINDS.contains(type.kind())) {
             return text;
         }
+        boolean hasDecimalComma =
+                text.indexOf(',') >= 0 && DECIMAL_COMMA.matcher(text).matches();
         // Spreadsheets separate fields with semicolons where the comma is the decimal separator.
-        if (delimiter != ';' && THOUSANDS_COMMA.matcher(text).matches()) {
+        if (hasDecimalComma && THOUSANDS_COMMA.matcher(text).matches()) {
+            if (isMoney && delimiter != ';') {
+                return text;
+            }
+            if (isMoney || delimiter != ';') {
+                throw new LivemirrorException(
+                        SqlState.BAD_COPY_FILE_FORMAT,
+                        "the comma in \"" + text + "\" could separate decimals or thousands; write a decimal point");
+            }
+        }
+        hasSeenDecimalComma |= hasDecimalComma;
+        if (thousandsPointText == null
+                && text.indexOf('.') >= 0
+                && THOUSANDS_POINT.matcher(text).matches()) {
+            thousandsPointText = text;
+        }
+        if (hasSeenDecimalComma && thousandsPointText != null) {
             throw new LivemirrorException(
                     SqlState.BAD_COPY_FILE_FORMAT,
-                    "the comma in \"" + text + "\" could separate decimals or thousands; write a decimal point");
+                    "the file has decimal commas, so the point in \"%s\" could separate decimals or thousands"
+                            .formatted(thousandsPointText));
         }
-        return text.replace(',', '.');
+        return hasDecimalComma ? text.replace(',', '.') : text;
+    }
+
+    @Override
+    public boolean isBlankRow(@Nullable String[] values) {
+        return countFields(values) == 0;
     }
 
     @Override
@@ -117,7 +145,7 @@ final class CsvFileReader implements RowFileReader {
             while (records.hasNext()) {
                 @Nullable String[] values = records.next().values();
                 int fieldCount = countFields(values);
-                if (fieldCount > 0) {
+                if (fieldCount > 0 || values.length == columnCount) {
                     return values.length > columnCount && fieldCount <= columnCount
                             ? Arrays.copyOf(values, columnCount)
                             : values;

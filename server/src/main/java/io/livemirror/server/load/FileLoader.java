@@ -1,12 +1,14 @@
 package io.livemirror.server.load;
 
 import io.livemirror.client.FileValues;
+import io.livemirror.client.IngestClient;
 import io.livemirror.client.SourceWriter;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.vector.KeyHashes;
+import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,39 +30,56 @@ import org.jspecify.annotations.Nullable;
 public final class FileLoader {
     private static final int TRANSACTION_ROW_COUNT = 20_000;
 
-    private final SourceWriter writer;
+    private final IngestClient client;
     private final TableSchema table;
     private final CsvOptions csvOptions;
-    private final long timestampMicros;
+    private long timestampMicros;
     private long sequence;
     private long rowCount;
+
+    public record Result(long rowCount, long savedSequence) {}
 
     @FunctionalInterface
     private interface RowConsumer {
         void acceptRow(ChangeRow row) throws IOException;
     }
 
-    public FileLoader(SourceWriter writer, TableSchema table, CsvOptions csvOptions) {
-        this.writer = writer;
-        this.table = table;
+    public FileLoader(IngestClient client, String tableName, CsvOptions csvOptions) {
+        this.client = client;
         this.csvOptions = csvOptions;
-        sequence = writer.getSavedSequence();
-        timestampMicros = Math.max(writer.getWatermark(), 0) + 1;
+        table = client.getTable(tableName);
     }
 
-    /** Returns the number of rows once they are saved. Every row is checked before the table is touched. */
-    public long loadFiles(List<Path> files) {
+    /** Returns once the rows are saved. Every row is checked before the table or the source's other writer is touched. */
+    public Result loadFiles(String sourceName, List<Path> files) {
         validateFiles(files);
+        TableSchema current = client.getTable(table.formatName());
+        if (current.id() != table.id()) {
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "table \"%s\" has been dropped or renamed while the files were checked; run the load again"
+                            .formatted(table.formatName()));
+        }
+        try (SourceWriter writer = client.openSource(sourceName)) {
+            sendRows(writer, current, files);
+            return new Result(rowCount, writer.getSavedSequence());
+        }
+    }
+
+    private void sendRows(SourceWriter writer, TableSchema current, List<Path> files) {
+        sequence = writer.getSavedSequence();
+        timestampMicros = Math.max(writer.getWatermark(), 0) + 1;
         writer.beginTransaction(++sequence, timestampMicros);
-        writer.beginLoad(table);
+        // The name must still mean this table when the truncation arrives. The rows tolerate ALTER TABLE.
+        writer.flushUnderCurrentDefinitions(() -> writer.beginLoad(current));
         try {
-            files.forEach(file -> readFile(file, this::insertRow));
+            files.forEach(file -> readFile(file, row -> insertRow(writer, row)));
         } catch (LivemirrorException exception) {
             writer.rollback();
             if (rowCount < TRANSACTION_ROW_COUNT) {
                 throw exception;
             }
-            saveTransactions();
+            saveTransactions(writer);
             throw new LivemirrorException(
                     exception.getSqlState(),
                     "%s. Queries on the table fail until it is loaded again; saved_sequence is %d"
@@ -69,14 +88,17 @@ public final class FileLoader {
         }
         writer.endLoad(table);
         writer.commit();
-        saveTransactions();
-        return rowCount;
+        saveTransactions(writer);
     }
 
     private void validateFiles(List<Path> files) {
         LongHashSet repeatedHashes;
         try (RepeatedHashFinder finder = new RepeatedHashFinder()) {
+            // The builder checks the limits of a row.
+            ChangeBatchBuilder discardingBuilder = new ChangeBatchBuilder(0, (_, _) -> {});
+            discardingBuilder.beginTransaction(1, 0);
             files.forEach(file -> readFile(file, row -> {
+                discardingBuilder.insert(row);
                 byte[] key = row.encodeKey();
                 finder.addHash(KeyHashes.hashBytes(key, 0, key.length));
             }));
@@ -98,7 +120,7 @@ public final class FileLoader {
         }));
     }
 
-    private void insertRow(ChangeRow row) {
+    private void insertRow(SourceWriter writer, ChangeRow row) {
         writer.insert(row);
         if (++rowCount % TRANSACTION_ROW_COUNT == 0) {
             writer.commit();
@@ -106,14 +128,18 @@ public final class FileLoader {
         }
     }
 
-    private void saveTransactions() {
+    private void saveTransactions(SourceWriter writer) {
         writer.heartbeat(timestampMicros);
         writer.awaitSaved(Duration.ofNanos(Long.MAX_VALUE));
     }
 
     private void readFile(Path file, RowConsumer consumer) {
         try (RowFileReader reader = openFile(file)) {
-            readRows(reader, resolveColumns(reader.readColumnNames()), consumer);
+            int[] columnIndexes = resolveColumns(reader.readColumnNames());
+            reader.setTargetTypes(IntStream.of(columnIndexes)
+                    .mapToObj(index -> table.columns().get(index).type())
+                    .toList());
+            readRows(reader, columnIndexes, consumer);
         } catch (IOException exception) {
             throw new LivemirrorException(SqlState.IO_ERROR, file + ": " + exception.getMessage(), exception);
         } catch (LivemirrorException exception) {
@@ -178,13 +204,27 @@ public final class FileLoader {
                             "its field count is %d, and the header's is %d"
                                     .formatted(values.length, columnIndexes.length));
                 }
-                for (int index = 0; index < values.length; index++) {
-                    setValue(reader, row, columnIndexes[index], values[index]);
+                if (trySetValues(reader, row, columnIndexes, values)) {
+                    consumer.acceptRow(row);
                 }
-                consumer.acceptRow(row);
             } catch (LivemirrorException exception) {
                 throw addContext(reader.describePosition(), exception);
             }
+        }
+    }
+
+    /** Returns false for a blank row that is not valid for the table. */
+    private boolean trySetValues(RowFileReader reader, ChangeRow row, int[] columnIndexes, @Nullable String[] values) {
+        try {
+            for (int index = 0; index < values.length; index++) {
+                setValue(reader, row, columnIndexes[index], values[index]);
+            }
+            return true;
+        } catch (LivemirrorException exception) {
+            if (reader.isBlankRow(values)) {
+                return false;
+            }
+            throw exception;
         }
     }
 

@@ -1,9 +1,14 @@
 package io.livemirror.server.load;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.type.DataType;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReadStoreImpl;
@@ -40,9 +45,17 @@ final class ParquetFileRows implements RowFileReader {
 
     @Override
     public List<String> readColumnNames() {
-        formatters =
-                schema.getFields().stream().map(ParquetValues::createFormatter).toList();
         return schema.getFields().stream().map(Type::getName).toList();
+    }
+
+    @Override
+    public void setTargetTypes(List<DataType> types) {
+        Map<String, ChronoUnit> durationUnits =
+                ArrowMetadata.readDurationUnits(file.getFileMetaData().getKeyValueMetaData());
+        formatters = IntStream.range(0, types.size())
+                .mapToObj(index -> ParquetValues.createFormatter(
+                        schema.getType(index), types.get(index), durationUnits.get(schema.getFieldName(index))))
+                .toList();
     }
 
     @Override
@@ -66,7 +79,15 @@ final class ParquetFileRows implements RowFileReader {
         for (int index = 0; index < values.length; index++) {
             ColumnReader column = columns.get(index);
             if (column.getCurrentDefinitionLevel() == column.getDescriptor().getMaxDefinitionLevel()) {
-                values[index] = formatters.get(index).apply(column);
+                try {
+                    values[index] = formatters.get(index).apply(column);
+                } catch (LivemirrorException exception) {
+                    throw new LivemirrorException(
+                            exception.getSqlState(),
+                            "%s: column \"%s\": %s"
+                                    .formatted(describePosition(), schema.getFieldName(index), exception.getMessage()),
+                            exception);
+                }
             }
             column.consume();
         }

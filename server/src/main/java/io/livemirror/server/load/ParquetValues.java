@@ -1,14 +1,19 @@
 package io.livemirror.server.load;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.MoneyFormat;
 import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Utf8;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.parquet.column.ColumnReader;
@@ -22,8 +27,10 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotati
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.UnknownLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Converts Parquet values to PostgreSQL's text format. The extreme dates and timestamps are the infinities, as in an export. */
 final class ParquetValues {
@@ -31,22 +38,42 @@ final class ParquetValues {
 
     private ParquetValues() {}
 
-    static Function<ColumnReader, String> createFormatter(Type field) {
+    /** {@code durationUnit} is null unless the writer has marked the column as a duration. */
+    static Function<ColumnReader, String> createFormatter(
+            Type field, DataType target, @Nullable ChronoUnit durationUnit) {
+        if (durationUnit != null && target.kind() == TypeKind.INTERVAL) {
+            return column -> formatDuration(Duration.of(column.getLong(), durationUnit));
+        }
+        Function<ColumnReader, String> formatter = createFormatter(field, target);
+        if (target.kind() == TypeKind.MONEY && !isString(field)) {
+            String decimalPoint = MoneyFormat.fromType(target).decimalPoint();
+            return formatter.andThen(number -> number.replace(".", decimalPoint));
+        }
+        return formatter;
+    }
+
+    private static boolean isString(Type field) {
+        return field.getLogicalTypeAnnotation() instanceof StringLogicalTypeAnnotation
+                || (field.getLogicalTypeAnnotation() == null
+                        && field.asPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY);
+    }
+
+    private static Function<ColumnReader, String> createFormatter(Type field, DataType target) {
         if (!field.isPrimitive() || field.isRepetition(Type.Repetition.REPEATED)) {
             throw LivemirrorException.createUnsupported("the nested Parquet column \"" + field.getName() + "\"");
         }
         PrimitiveTypeName physicalType = field.asPrimitiveType().getPrimitiveTypeName();
         boolean isInt32 = physicalType == PrimitiveTypeName.INT32;
         return switch (field.getLogicalTypeAnnotation()) {
-            case null -> createPlainFormatter(physicalType);
-            case IntLogicalTypeAnnotation integer when integer.isSigned() -> createPlainFormatter(physicalType);
+            case null -> createPlainFormatter(physicalType, target);
+            case UnknownLogicalTypeAnnotation _ -> createPlainFormatter(physicalType, target);
+            case IntLogicalTypeAnnotation integer when integer.isSigned() -> createPlainFormatter(physicalType, target);
             case IntLogicalTypeAnnotation _ ->
                 column -> isInt32
                         ? Integer.toUnsignedString(column.getInteger())
                         : Long.toUnsignedString(column.getLong());
             case StringLogicalTypeAnnotation _, EnumLogicalTypeAnnotation _, JsonLogicalTypeAnnotation _ ->
-                column -> Utf8.decodeText(
-                        column.getBinary().getBytes(), 0, column.getBinary().length());
+                ParquetValues::decodeText;
             case UUIDLogicalTypeAnnotation _ ->
                 column -> formatValue(DataType.UUID, column.getBinary().getBytes());
             case DecimalLogicalTypeAnnotation decimal ->
@@ -57,24 +84,53 @@ final class ParquetValues {
                 column -> formatValue(
                         DataType.TIME, toMicros(isInt32 ? column.getInteger() : column.getLong(), time.getUnit()));
             case TimestampLogicalTypeAnnotation timestamp ->
-                column -> formatValue(
-                        DataType.TIMESTAMPTZ,
-                        toMicros(mapInfinity(column.getLong(), Long.MAX_VALUE), timestamp.getUnit()));
+                column -> formatValue(DataType.TIMESTAMPTZ, toMicros(column.getLong(), timestamp.getUnit()));
             default -> throw LivemirrorException.createUnsupported("the Parquet type of column " + field);
         };
     }
 
-    private static Function<ColumnReader, String> createPlainFormatter(PrimitiveTypeName type) {
+    private static Function<ColumnReader, String> createPlainFormatter(PrimitiveTypeName type, DataType target) {
         return switch (type) {
             case BOOLEAN -> column -> Boolean.toString(column.getBoolean());
             case INT32 -> column -> Integer.toString(column.getInteger());
             case INT64 -> column -> Long.toString(column.getLong());
-            case FLOAT -> column -> formatValue(DataType.DOUBLE, (double) column.getFloat());
-            case DOUBLE -> column -> formatValue(DataType.DOUBLE, column.getDouble());
+            case FLOAT -> column -> formatFloat(column.getFloat(), DataType.REAL, target);
+            case DOUBLE -> column -> formatFloat(column.getDouble(), DataType.DOUBLE, target);
             case BINARY, FIXED_LEN_BYTE_ARRAY ->
-                column -> formatValue(DataType.BYTEA, column.getBinary().getBytes());
+                target.kind() == TypeKind.BYTEA
+                        ? column ->
+                                formatValue(DataType.BYTEA, column.getBinary().getBytes())
+                        : ParquetValues::decodeText;
             case INT96 -> ParquetValues::formatLegacyTimestamp;
         };
+    }
+
+    /** Some writers store strings without an annotation. */
+    private static String decodeText(ColumnReader column) {
+        return Utf8.decodeText(
+                column.getBinary().getBytes(), 0, column.getBinary().length());
+    }
+
+    /** Returns the shortest digits that identify the value in {@code fileType}, unless {@code target} holds it exactly. */
+    private static String formatFloat(double value, DataType fileType, DataType target) {
+        boolean isWhole = Double.isFinite(value) && value == Math.rint(value);
+        if (target.kind().isInteger() && isWhole) {
+            // From there on, neighboring integers share a value, so the writer's integer is unknown.
+            if (Math.ulp(value) > 1 || (fileType.equals(DataType.REAL) && Math.ulp((float) value) > 1)) {
+                throw new LivemirrorException(
+                        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                        "the floating-point value %s is too large to be an exact integer; write the column as integers"
+                                .formatted(value));
+            }
+            return Long.toString((long) value);
+        }
+        String text = formatValue(target.kind() == TypeKind.DOUBLE ? DataType.DOUBLE : fileType, value);
+        return target.kind() == TypeKind.MONEY && Double.isFinite(value) ? new BigDecimal(text).toPlainString() : text;
+    }
+
+    private static String formatDuration(Duration duration) {
+        BigDecimal seconds = BigDecimal.valueOf(duration.getSeconds()).add(BigDecimal.valueOf(duration.getNano(), 9));
+        return seconds.toPlainString() + " seconds";
     }
 
     /** Spark and Hive write a timestamp as the nanoseconds of the day and the Julian day. */
@@ -97,8 +153,9 @@ final class ParquetValues {
     }
 
     private static long toMicros(long value, LogicalTypeAnnotation.TimeUnit unit) {
-        if (value == Long.MAX_VALUE || value == Long.MIN_VALUE) {
-            return value;
+        // The extreme nanoseconds are ordinary dates, in the years 1677 and 2262.
+        if (unit != LogicalTypeAnnotation.TimeUnit.NANOS && (value == Long.MAX_VALUE || value <= -Long.MAX_VALUE)) {
+            return mapInfinity(value, Long.MAX_VALUE);
         }
         return switch (unit) {
             case MILLIS -> Math.multiplyExact(value, 1000);

@@ -11,6 +11,14 @@ interface RowFileReader extends Closeable {
     /** Must be called once, before {@link #readRow}. */
     List<String> readColumnNames() throws IOException;
 
+    /** Receives the type of the column into which each field is loaded, before {@link #readRow}. */
+    default void setTargetTypes(List<DataType> types) {}
+
+    /** Returns whether {@code values} may be an unused row of a spreadsheet. It is a row only if its values are valid. */
+    default boolean isBlankRow(@Nullable String[] values) {
+        return false;
+    }
+
     /** Returns null at the end of the file. */
     @Nullable
     String @Nullable [] readRow() throws IOException;

@@ -6,6 +6,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.protocol.change.WrittenTable;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +35,11 @@ final class DefinitionCheck {
         for (ColumnSchema column : table.schema().columns()) {
             DataType roundedType = written.roundedTypes().getOrDefault(column.id(), column.type());
             if (!roundedType.equals(column.type())) {
+                // A batch has only the stored type of an array, which does not show its elements' precision.
+                if (column.type().kind() == TypeKind.ARRAY) {
+                    return "an element of column \"%s\" was rounded under an earlier definition"
+                            .formatted(column.name());
+                }
                 return "a value of column \"%s\" was rounded to %s, but the column is now %s"
                         .formatted(
                                 column.name(),
