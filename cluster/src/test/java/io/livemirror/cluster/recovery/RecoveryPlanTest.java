@@ -2,9 +2,11 @@ package io.livemirror.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.host.MemberReport;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,16 @@ class RecoveryPlanTest {
 
         assertThat(plan.listNeededNodeIds()).containsExactly(1);
         assertThat(plan.describeOutcome()).contains("send again from sequence 11");
+    }
+
+    @Test
+    void reportPassesBetweenNodesAndHasNoNewFieldBelowFeatureLevel2() throws IOException {
+        ObjectMapper json = new ObjectMapper();
+        MemberReport report = createPlan(0).reports().getFirst();
+
+        assertThat(json.readValue(json.writeValueAsBytes(report), MemberReport.class))
+                .isEqualTo(report);
+        assertThat(json.valueToTree(report.withoutRaftState()).size()).isEqualTo(14);
     }
 
     private static RecoveryPlan createPlan(int memberEpoch) {

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.host;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
@@ -72,6 +73,7 @@ public record MemberReport(
                 null);
     }
 
+    @JsonIgnore
     public boolean isConfirmedVoter() {
         return raftState != null && raftState.confirmed() && voterIds.contains(nodeId);
     }
