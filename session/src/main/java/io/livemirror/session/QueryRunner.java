@@ -43,8 +43,8 @@ final class QueryRunner {
 
     private static final int MAX_ATTEMPT_COUNT = 1000;
 
-    /** A plan, and the catalog in which its names were resolved. */
-    record Plan(PlannedQuery query, Catalog catalog) {}
+    /** A plan, the catalog in which its names were resolved, and that catalog without the transaction's uncommitted DDL. */
+    record Plan(PlannedQuery query, Catalog catalog, Catalog committedCatalog) {}
 
     private final SessionState state;
 
@@ -136,7 +136,17 @@ final class QueryRunner {
     }
 
     private Plan planAndAuthorize(String text, Statement.Select select, List<DataType> declaredTypes) {
-        Catalog catalog = state.transaction.getQueryCatalog();
+        Catalog committed = state.transaction.getCommittedCatalog();
+        Catalog catalog = committed;
+        LivemirrorException conflict = null;
+        if (state.transaction.getDefinitions() != null) {
+            try {
+                catalog = state.transaction.rebaseDefinitions(committed).catalog();
+            } catch (LivemirrorException exception) {
+                conflict = exception;
+                catalog = state.transaction.getNewestCatalog();
+            }
+        }
         CatalogLookup lookup =
                 new CatalogLookup(catalog, state.getSearchPath(), state.service.statistics::getStatistics);
         PlannedQuery query = state.service.planner.planQuery(
@@ -146,7 +156,15 @@ final class QueryRunner {
                 state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources(),
                 state.settings.getValue(Settings.EXCHANGE_MIN_ROWS));
         Privileges.requireSelect(state.getCurrentRole(), catalog, query.reads());
-        return new Plan(query, catalog);
+        if (conflict != null
+                && !query.reads().stream().allMatch(read -> read.relation() instanceof Relation.VirtualTable)) {
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the transaction's DDL conflicts with the definitions that the query reads: "
+                            + conflict.getMessage(),
+                    conflict);
+        }
+        return new Plan(query, catalog, committed);
     }
 
     private boolean loadNewerCatalog(Catalog catalog) {
@@ -173,7 +191,7 @@ final class QueryRunner {
     private Plan planExecution(PreparedStatement statement) {
         Plan plan = planStatement(statement);
         PendingDefinitions definitions = state.transaction.getDefinitions();
-        if (definitions == null || listTables(plan).stream().noneMatch(table -> isPending(table, definitions))) {
+        if (definitions == null || listTables(plan).stream().noneMatch(table -> isPending(table, plan, definitions))) {
             return plan;
         }
         if (state.transaction.isExplicit()) {
@@ -181,12 +199,13 @@ final class QueryRunner {
                     "reading a table in the transaction that changed its definition or the sources (COMMIT first)");
         }
         state.transaction.commitDefinitions();
+        state.transaction.discardSnapshot();
         return planStatement(statement);
     }
 
-    private boolean isPending(TableSchema table, PendingDefinitions definitions) {
-        TableDefinition committed =
-                state.transaction.getCommittedCatalog().tables().get(table.id());
+    /** The plan's catalog extends its committed one, so an id and a version mean the same in both. */
+    private static boolean isPending(TableSchema table, Plan plan, PendingDefinitions definitions) {
+        TableDefinition committed = plan.committedCatalog.tables().get(table.id());
         return definitions.changesSources()
                 || committed == null
                 || committed.schema().version() != table.version();
@@ -226,18 +245,17 @@ final class QueryRunner {
             PreparedStatement statement, Plan plan, List<Literal> parameters, boolean isAnalyzed) {
         requireReferenceSources(plan);
         Transaction transaction = state.transaction;
-        Catalog catalog = transaction.getDefinitions() == null ? plan.catalog : transaction.getCommittedCatalog();
         StatementContext context = new StatementContext(state, plan.catalog, parameters);
         Statement.Select select = Objects.requireNonNull(
                 findSelect(Objects.requireNonNull(statement.parsed()).statement()));
         QueryRequest request = new QueryRequest(
                 plan.query.plan(),
-                catalog,
+                plan.committedCatalog,
                 context,
                 context::readVirtualTable,
                 createSnapshotOptions(select.maxStaleness()),
                 state.service.statistics::getLastRowCount,
-                transaction.acquireSnapshot(catalog, !listTables(plan).isEmpty()),
+                transaction.acquireSnapshot(),
                 state.settings.getValue(Settings.AGGREGATE_CACHE),
                 state.settings.getValue(Settings.QUERY_MEMORY_LIMIT),
                 state.activity.getProcessId(),

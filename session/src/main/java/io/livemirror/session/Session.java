@@ -166,6 +166,7 @@ public final class Session implements AutoCloseable {
     /** Starts or continues a portal, and suspends it after {@code maxRowCount} rows. */
     public void executePortal(String name, long maxRowCount) {
         runPortal(state.objects.getPortal(name), maxRowCount, new StatementExecutor.Mode(false, false, false));
+        transaction.interruptDefinitions();
     }
 
     /** Commits the implicit transaction, if there is one. */

@@ -9,6 +9,7 @@ import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +56,11 @@ final class Transaction {
     private String isolationLevel = "";
     private boolean isReadOnly;
     private boolean hasRunQuery;
+
+    /** Whether a query has run, or the client has had a turn, since the first uncommitted DDL statement. */
+    private boolean areDefinitionsInterrupted;
+
     private @Nullable TransactionSnapshot snapshot;
-    private @Nullable Catalog snapshotCatalog;
     private @Nullable PendingDefinitions definitions;
 
     Transaction(
@@ -115,11 +119,12 @@ final class Transaction {
 
     /** Returns the catalog in which a query's names are resolved. */
     Catalog getQueryCatalog() {
-        return definitions == null && snapshotCatalog != null ? snapshotCatalog : getNewestCatalog();
+        return definitions == null ? getCommittedCatalog() : definitions.catalog();
     }
 
     /** Returns the committed catalog whose sources a query reads. */
     Catalog getCommittedCatalog() {
+        Catalog snapshotCatalog = snapshot == null ? null : snapshot.findCatalog();
         return snapshotCatalog != null
                 ? snapshotCatalog
                 : service.environment.catalogService().getCatalog();
@@ -130,16 +135,22 @@ final class Transaction {
         return definitions;
     }
 
+    /** Returns the uncommitted DDL on top of {@code committed}, or fails if it conflicts with that. */
+    PendingDefinitions rebaseDefinitions(Catalog committed) {
+        PendingDefinitions current = Objects.requireNonNull(definitions);
+        PendingDefinitions rebased = current.rebaseChanges(committed);
+        definitions = committed.version() > current.base().version() ? rebased : current;
+        return rebased;
+    }
+
     /** Records the start of a query, and returns the snapshot that it must share, if any. */
     @Nullable
-    TransactionSnapshot acquireSnapshot(Catalog committedCatalog, boolean readsMirroredTable) {
+    TransactionSnapshot acquireSnapshot() {
+        areDefinitionsInterrupted = true;
         hasRunQuery = true;
         // A transaction writes no rows, so one snapshot makes it serializable as well.
         if (snapshot == null && !isolationLevel.startsWith("read ")) {
             snapshot = service.environment.gateway().createTransactionSnapshot();
-        }
-        if (snapshot != null && snapshotCatalog == null && readsMirroredTable) {
-            snapshotCatalog = committedCatalog;
         }
         return snapshot;
     }
@@ -166,7 +177,13 @@ final class Transaction {
                 : service.environment.catalogService().refresh();
     }
 
+    /** Records that the client can wait before it sends the next message. */
+    void interruptDefinitions() {
+        areDefinitionsInterrupted = true;
+    }
+
     void addDefinition(CatalogChange change, Consumer<String> notices) {
+        areDefinitionsInterrupted &= definitions != null;
         PendingDefinitions previous =
                 definitions != null ? definitions : PendingDefinitions.createEmpty(getNewestCatalog());
         definitions = previous.addChange(change, notices);
@@ -178,7 +195,10 @@ final class Transaction {
         PendingDefinitions committed = definitions;
         definitions = null;
         if (committed != null) {
-            committed.commit(service, message -> warnings.accept(SqlState.WARNING, message));
+            committed.commit(
+                    service,
+                    !areDefinitionsInterrupted && !isExplicit(),
+                    message -> warnings.accept(SqlState.WARNING, message));
             listener.onDefinitionsCommitted(committed.changes());
         }
     }
@@ -263,7 +283,6 @@ final class Transaction {
             snapshot.close();
         }
         snapshot = null;
-        snapshotCatalog = null;
     }
 
     private void reset() {

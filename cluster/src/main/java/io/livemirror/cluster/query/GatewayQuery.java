@@ -129,7 +129,7 @@ final class GatewayQuery {
                     timestampMicros, sources, transaction != null || isStreamed, request.processId());
             try {
                 if (transaction != null) {
-                    transaction.adoptSnapshot(snapshot, request.snapshotOptions());
+                    transaction.adoptSnapshot(snapshot, request.catalog(), request.snapshotOptions());
                 }
                 // Another session's lease keeps as_of_timestamp.
                 boolean isOwn = !request.snapshotOptions().hasAsOfTimestamp();

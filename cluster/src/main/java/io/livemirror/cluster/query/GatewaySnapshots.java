@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -17,7 +18,13 @@ final class GatewaySnapshots {
     final class Transaction implements TransactionSnapshot {
         private @Nullable QuerySnapshot snapshot;
         private SnapshotOptions firstOptions = SnapshotOptions.DEFAULT;
+        private volatile @Nullable Catalog catalog;
         private boolean isClosed;
+
+        @Override
+        public @Nullable Catalog findCatalog() {
+            return catalog;
+        }
 
         /** Returns a new reference to the snapshot, or null if there is none yet. */
         synchronized @Nullable QuerySnapshot retainSnapshot(SnapshotOptions options) {
@@ -35,11 +42,12 @@ final class GatewaySnapshots {
         }
 
         /** Keeps the first query's snapshot, in place of one that the same query could not pin. */
-        synchronized void adoptSnapshot(QuerySnapshot chosen, SnapshotOptions options) {
+        synchronized void adoptSnapshot(QuerySnapshot chosen, Catalog chosenCatalog, SnapshotOptions options) {
             dropSnapshot();
             if (!isClosed) {
                 chosen.retain();
                 snapshot = chosen;
+                catalog = chosenCatalog;
                 firstOptions = options;
             }
         }

@@ -54,7 +54,15 @@ public final class DefinitionCompiler {
                         "the cluster must keep at least one superuser that can log in and has a password");
             }
         };
-        return new CatalogChange(change.commandTag(), edit);
+        return new CatalogChange(
+                change.commandTag(),
+                edit,
+                (base, before, after) ->
+                        new StatementTargets(searchPath, base, before, after).resolveTargets(statement),
+                // Compiling ACTIVATE checks that the source is ready.
+                statement instanceof ActivateSource activate
+                        ? () -> sources.compileActivate(activate, catalog)
+                        : () -> {});
     }
 
     private static void requirePermission(DefinitionStatement statement, @Nullable RoleDefinition role) {

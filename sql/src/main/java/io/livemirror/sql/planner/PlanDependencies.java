@@ -5,6 +5,7 @@ import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationStatistics;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +21,9 @@ final class PlanDependencies {
     /** A table that grew or shrank by this factor may need another join order. */
     private static final double MAX_ROW_COUNT_RATIO = 2;
 
-    private final Map<Request, @Nullable Relation> relations = new HashMap<>();
+    /** In the order of the requests, so that a view is verified before its lookup is used. */
+    private final Map<Request, @Nullable Relation> relations = new LinkedHashMap<>();
+
     private final Map<Request, @Nullable DataType> sourceTypes = new HashMap<>();
     private final Map<Integer, Long> rowCounts = new HashMap<>();
     private boolean hasSingleSource;

@@ -1,0 +1,157 @@
+package io.livemirror.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Transactions and cached plans while another session changes definitions. */
+class ConcurrentDefinitionTest extends ServerTestBase {
+    private static final String SWAP_TABLES =
+            "ALTER TABLE parcel RENAME TO spare; ALTER TABLE draft RENAME TO parcel; ALTER TABLE spare RENAME TO draft";
+
+    private WireClient other;
+
+    @BeforeEach
+    void createObjects() throws IOException {
+        other = server.connect();
+        client.queryRows("""
+                CREATE TABLE parcel (id int PRIMARY KEY, price int, cost int);
+                CREATE TABLE draft (id int PRIMARY KEY, price int, cost int);
+                CREATE ROLE analyst""");
+    }
+
+    @AfterEach
+    void closeOtherSession() throws IOException {
+        other.close();
+    }
+
+    static Stream<Arguments> listConflicts() {
+        String swapColumns =
+                "ALTER TABLE parcel RENAME price TO spare; ALTER TABLE parcel RENAME cost TO price; ALTER TABLE parcel RENAME spare TO cost";
+        return Stream.of(
+                Arguments.of("DROP TABLE draft", SWAP_TABLES),
+                Arguments.of("DROP TABLE IF EXISTS invoice", "CREATE TABLE invoice (id int PRIMARY KEY)"),
+                Arguments.of("DROP TABLE IF EXISTS draft", "ALTER TABLE draft RENAME TO kept"),
+                Arguments.of("DROP TABLE draft CASCADE", "CREATE VIEW report AS TABLE draft"),
+                Arguments.of("DROP SCHEMA public CASCADE", "CREATE TABLE invoice (id int PRIMARY KEY)"),
+                Arguments.of("DROP SOURCE IF EXISTS shard", "CREATE SOURCE shard"),
+                Arguments.of(
+                        "CREATE TABLE IF NOT EXISTS invoice (id int PRIMARY KEY); DROP TABLE invoice",
+                        "CREATE TABLE invoice (id int PRIMARY KEY)"),
+                Arguments.of("ALTER TABLE draft DROP COLUMN cost", SWAP_TABLES),
+                Arguments.of("ALTER TABLE parcel DROP COLUMN cost", swapColumns),
+                Arguments.of("ALTER TABLE parcel DROP COLUMN IF EXISTS fee", "ALTER TABLE parcel ADD fee int"),
+                Arguments.of("GRANT SELECT ON draft TO analyst", SWAP_TABLES),
+                Arguments.of("REVOKE SELECT ON parcel FROM analyst", SWAP_TABLES),
+                Arguments.of("GRANT SELECT (price) ON parcel TO analyst", swapColumns),
+                Arguments.of("ALTER ROLE analyst SUPERUSER", "DROP ROLE analyst; CREATE ROLE analyst"),
+                Arguments.of("CREATE VIEW report AS TABLE draft", SWAP_TABLES),
+                Arguments.of("CREATE VIEW report AS TABLE draft", "ALTER TABLE draft ADD secret text"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listConflicts")
+    void commitFailsIfANameMeansAnotherObject(String pending, String concurrent) throws IOException {
+        client.queryRows("BEGIN; " + pending);
+        other.queryRows(concurrent);
+        long version = server.getCatalogService().getCatalog().definitionVersion();
+
+        assertThat(client.queryError("COMMIT")).startsWith("40001");
+        assertThat(server.getCatalogService().getCatalog().definitionVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void pipelinedStatementIsVerifiedAtSync() throws IOException {
+        client.sendParse("", "DROP TABLE draft");
+        client.sendBind("", "");
+        client.sendMessage('E', "", 0);
+        client.sendMessage('H');
+        while (!client.readReply().startsWith("C")) {
+            // Skips ParseComplete and BindComplete.
+        }
+        other.queryRows(SWAP_TABLES);
+
+        assertThat(client.synchronize().getFirst()).startsWith("E 40001");
+    }
+
+    @Test
+    void independentChangesBothCommit() throws IOException {
+        client.queryRows("""
+                BEGIN; CREATE TABLE note (id int PRIMARY KEY); ALTER TABLE parcel ADD weight int;
+                GRANT SELECT (weight) ON parcel TO analyst; GRANT SELECT ON note TO analyst;
+                CREATE TABLE IF NOT EXISTS invoice (id int PRIMARY KEY); DROP TABLE IF EXISTS draft""");
+        other.queryRows("CREATE TABLE invoice (id int PRIMARY KEY); ALTER TABLE parcel ADD fee int; DROP TABLE draft");
+        client.queryRows("COMMIT");
+
+        assertThat(
+                        other.queryRows(
+                                "SET ROLE analyst; SELECT has_column_privilege('parcel', 'weight', 'SELECT'), has_column_privilege('parcel', 'fee', 'SELECT'), has_table_privilege('note', 'SELECT')"))
+                .containsExactly("t|f|t");
+    }
+
+    @Test
+    void commitRepeatsNoStatementOnAReplacedSource() throws IOException {
+        client.queryRows("CREATE SOURCE shard");
+        client.queryRows("BEGIN; ALTER SOURCE shard FINISH");
+        other.queryRows("DROP SOURCE shard; CREATE SOURCE shard");
+
+        assertThat(client.queryError("COMMIT")).startsWith("40001").contains("shard");
+    }
+
+    @Test
+    void uncommittedTableIsNotTakenForAnotherWithItsId() throws IOException {
+        client.queryRows("BEGIN; CREATE TABLE note (id int PRIMARY KEY)");
+        other.queryRows("CREATE TABLE invoice (id int PRIMARY KEY)");
+
+        assertThat(client.queryError("TABLE note")).startsWith("0A000");
+    }
+
+    @Test
+    void uncommittedColumnIsNotTakenForAnotherWithItsId() throws IOException {
+        client.queryRows("BEGIN; ALTER TABLE parcel ADD priority int");
+        other.queryRows("ALTER TABLE parcel ADD fee int");
+
+        assertThat(client.queryError("SELECT priority FROM parcel")).startsWith("0A000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"READ COMMITTED, 2", "REPEATABLE READ, 1"})
+    void uncommittedChangesKeepTheIsolationLevel(String isolationLevel, String expectedValue) throws IOException {
+        client.queryRows("CREATE VIEW first_view AS SELECT 1 AS value; CREATE VIEW second_view AS SELECT 1 AS value");
+        client.queryRows("BEGIN ISOLATION LEVEL " + isolationLevel + "; TABLE parcel");
+        other.queryRows("CREATE OR REPLACE VIEW first_view AS SELECT 2 AS value");
+        client.queryRows("CREATE SCHEMA report");
+        other.queryRows("CREATE OR REPLACE VIEW second_view AS SELECT 2 AS value");
+
+        assertThat(client.queryRows("TABLE first_view UNION TABLE second_view")).containsExactly(expectedValue);
+    }
+
+    @Test
+    void snapshotTimestampAlsoFixesTheDefinitions() throws IOException {
+        client.queryRows("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT snapshot_timestamp()");
+        other.queryRows("ALTER TABLE parcel DROP COLUMN cost");
+
+        assertThat(client.queryRows("SELECT count(cost) FROM parcel")).containsExactly("0");
+    }
+
+    @Test
+    void cachedPlanOfADroppedViewIsPlannedAgain() throws IOException {
+        // The names vary the order of a hash map.
+        for (int index = 0; index < 24; index++) {
+            String query = "SELECT count(*) FROM report_" + index;
+            client.queryRows("CREATE VIEW report_%d AS TABLE parcel".formatted(index));
+            client.queryRows(query);
+            client.queryRows("DROP VIEW report_" + index);
+
+            assertThat(client.queryError(query)).startsWith("42P01");
+        }
+    }
+}
