@@ -267,3 +267,34 @@ SELECT id / 2, sum(CASE WHEN y > 2 THEN x * 1.50 ELSE 0 END)::text, (sum(coalesc
 SELECT sum(CASE WHEN y > 2 THEN x * 1.50 ELSE 0 END), sum(coalesce(x * 0.5, 0)) FROM empty
 SELECT id / 3, percentile_cont(0.2) WITHIN GROUP (ORDER BY x), percentile_cont(0.9) WITHIN GROUP (ORDER BY x), percentile_cont(1) WITHIN GROUP (ORDER BY x) FILTER (WHERE y > 3) FROM large GROUP BY ROLLUP (1)
 SELECT percentile_disc(0.2) WITHIN GROUP (ORDER BY x), percentile_disc(0) WITHIN GROUP (ORDER BY x) FROM empty
+-- The order of a WITH query
+WITH s AS (SELECT id, k FROM large ORDER BY x DESC, id) SELECT id, (SELECT max(y) FROM b WHERE b.k = s.k) FROM s LIMIT 5 -- ordered
+WITH s AS (SELECT id FROM large ORDER BY x, id DESC) SELECT id, row_number() OVER (), lag(id) OVER () FROM s
+WITH s AS MATERIALIZED (SELECT id FROM large ORDER BY y, id DESC LIMIT 20) SELECT array_agg(id), ARRAY(SELECT id FROM s) FROM s
+WITH s AS (SELECT id FROM large ORDER BY y, id DESC), t AS (SELECT * FROM s WHERE id > 3) SELECT string_agg(id::text, ',') FROM t
+WITH s AS (VALUES (1), (3), (2) ORDER BY -column1) SELECT array_agg(column1) FROM s
+SELECT id, count(*) OVER () FROM (SELECT id FROM large ORDER BY x DESC, id) s LIMIT 5 -- ordered
+SELECT DISTINCT ON (k) k, id FROM (SELECT k, id FROM large ORDER BY k, x DESC, id) s
+-- A volatile call in a correlated subquery
+SELECT count(DISTINCT (SELECT m.id FROM large m WHERE m.k = l.k ORDER BY random() LIMIT 1)) > 12 FROM large l
+SELECT count(DISTINCT (SELECT sum(random()) FROM large m WHERE m.k = l.k)) FROM large l
+SELECT count(DISTINCT (SELECT sum(random()) FROM large m WHERE m.k >= l.k)) FROM large l
+SELECT count(DISTINCT (SELECT r FROM (SELECT k, random() AS r FROM large m WHERE l.id IS NOT NULL) n WHERE n.k = l.k LIMIT 1)) FROM large l
+-- Guards
+SELECT k, sum(60 / x) FILTER (WHERE x <> 0), count(DISTINCT 60 / y) FILTER (WHERE y > 0), array_agg(id ORDER BY 60 / x, id) FILTER (WHERE x > 0) FROM large GROUP BY ROLLUP (k)
+SELECT id, sum(60 / x) FILTER (WHERE x <> 0) OVER (PARTITION BY k) FROM large
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY 60 / x) FILTER (WHERE x <> 0), sum((SELECT id FROM a WHERE id = 6 / l.x)) FILTER (WHERE x > 0) FROM large l
+SELECT id, CASE WHEN x <> 0 THEN (SELECT y FROM a WHERE a.id = 6 / l.x) END, CASE WHEN x <> 0 THEN EXISTS (SELECT FROM a WHERE a.id = 6 / l.x) END, CASE WHEN x <> 0 THEN 6 / x IN (SELECT k FROM a) END FROM large l
+SELECT id, CASE WHEN x <> 0 THEN (SELECT sum(a.id / l.x) FROM a WHERE a.k = l.k) END, CASE WHEN id < 14 THEN (SELECT 1 / count(*) FROM a WHERE a.id = l.id) END FROM large l
+SELECT id, x = 0 OR (SELECT y FROM a WHERE a.id = 6 / l.x) > 2, x <> 0 AND EXISTS (SELECT FROM generate_series(1, 5, l.x)) FROM large l
+SELECT id FROM large l WHERE x = 0 OR (SELECT y FROM a WHERE a.id = 6 / l.x) > 2
+SELECT x, y + 1, CASE WHEN x <> 0 AND y + 1 > count(*) THEN (SELECT y FROM a WHERE a.id = 6 / l.x) END FROM large l GROUP BY x, y + 1
+SELECT id, (x > 0 AND 6 / x > 2) OR (x < 0 AND 6 / x > 2) FROM large
+-- Keys that repeat a subquery or a window call
+SELECT (SELECT y FROM a WHERE a.id = l.k), count(*) FROM large l GROUP BY (SELECT y FROM a WHERE a.id = l.k)
+SELECT (id - (SELECT min(id) FROM a)) / 4, count(*) FROM large GROUP BY (ID - (select MIN(id) from a)) / 4
+SELECT DISTINCT count(*) OVER (PARTITION BY k) FROM large ORDER BY count(*) OVER (PARTITION BY k) -- ordered
+SELECT count(*), row_number() OVER () FROM (SELECT id FROM a ORDER BY x) s
+SELECT v, count(*) OVER (ORDER BY v RANGE BETWEEN 1 FOLLOWING AND 10 FOLLOWING), count(*) OVER (ORDER BY v RANGE 10 PRECEDING) FROM (VALUES (9223372036854775807), (9223372036854775806), (-9223372036854775807)) t (v)
+SELECT k FROM a GROUP BY k HAVING EXISTS (SELECT FROM b WHERE b.id > max(a.id)) -- unsupported
+SELECT normalize('a', NFC) -- unsupported

@@ -106,6 +106,13 @@ public final class Expressions {
                         : node);
     }
 
+    /** Returns whether some row may make {@code expression} raise an error. An implicit cast only widens. */
+    public static boolean canFail(Expression expression) {
+        return containsNode(
+                expression,
+                node -> node instanceof Expression.Call || (node instanceof Expression.Cast cast && cast.explicit()));
+    }
+
     /** Returns the operands of nested ANDs; none for the constant true. */
     public static List<Expression> splitConjuncts(Expression predicate) {
         if (predicate instanceof And and) {

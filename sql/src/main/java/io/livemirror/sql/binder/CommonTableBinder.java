@@ -8,10 +8,14 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.ast.Query.SetOperator;
+import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.CteScan;
 import io.livemirror.sql.logical.LogicalOperator.RecursiveUnion;
+import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.With;
+import io.livemirror.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,10 +46,19 @@ final class CommonTableBinder {
             }
             BoundQuery definition =
                     with.recursive() ? bindRecursive(table, scope) : queries.bindQuery(table.query(), scope);
-            With operator = new With(
-                    context.allocator.allocateId(), NamedColumn.getValues(definition.columns()), table.materialized());
-            wrappers.add(body -> LogicalNode.of(operator, definition.plan(), body));
-            scope = scope.addCommonTable(table.name(), describeTable(operator.cteId(), table, definition));
+            // The sort keys follow the visible columns, so that each reader can restore the definition's order.
+            List<Expression> values = new ArrayList<>(NamedColumn.getValues(definition.columns()));
+            List<Assignment> assignments = new ArrayList<>();
+            List<OrderKey> ordering = definition.plan().findOrdering().stream()
+                    .map(key -> key.withValue(context.materializeValue(key.value(), definition.plan(), assignments)))
+                    .toList();
+            OrderKey.getValues(ordering).stream()
+                    .filter(value -> !values.contains(value))
+                    .forEachOrdered(values::add);
+            With operator = new With(context.allocator.allocateId(), List.copyOf(values), table.materialized());
+            wrappers.add(body -> LogicalNode.of(operator, definition.plan().addColumns(assignments), body));
+            scope = scope.addCommonTable(
+                    table.name(), describeTable(operator.cteId(), table, definition.columns(), values, ordering));
         }
         BoundQuery body = bodyBinder.apply(scope);
         LogicalNode plan = body.plan();
@@ -55,9 +68,30 @@ final class CommonTableBinder {
         return body.withPlan(plan);
     }
 
-    private static Scope.CommonTable describeTable(int cteId, Query.CommonTable table, BoundQuery definition) {
+    /** Returns a scan in the definition's order. The optimizer removes the sort if nothing depends on it. */
+    static BoundQuery bindScan(Scope.CommonTable table, ColumnAllocator allocator) {
+        List<ColumnReference> columns = table.values().stream()
+                .map(value -> allocator.allocateColumn(value.type()))
+                .toList();
+        List<OrderKey> keys = table.ordering().stream()
+                .map(key -> key.withValue(columns.get(table.values().indexOf(key.value()))))
+                .toList();
+        LogicalNode scan = LogicalNode.of(new CteScan(table.cteId(), columns));
+        return new BoundQuery(
+                keys.isEmpty() ? scan : LogicalNode.of(new Sort(keys), scan),
+                QueryBinder.nameColumns(
+                        table.columns().stream().map(NamedColumn::name).toList(),
+                        columns.subList(0, table.columns().size())));
+    }
+
+    private static Scope.CommonTable describeTable(
+            int cteId,
+            Query.CommonTable table,
+            List<NamedColumn> columns,
+            List<Expression> values,
+            List<OrderKey> ordering) {
         return new Scope.CommonTable(
-                cteId, NamedColumn.renameColumns(table.name(), definition.columns(), table.columnNames()));
+                cteId, NamedColumn.renameColumns(table.name(), columns, table.columnNames()), values, ordering);
     }
 
     private BoundQuery bindRecursive(Query.CommonTable table, Scope scope) {
@@ -88,7 +122,7 @@ final class CommonTableBinder {
         BoundQuery step = queries.bindQuery(
                 union.operands().getLast(),
                 scope.addCommonTable(
-                        table.name(), describeTable(cteId, table, new BoundQuery(initial.plan(), outputs))),
+                        table.name(), describeTable(cteId, table, outputs, List.copyOf(columns), List.of())),
                 true);
         long referenceCount = step.plan().listOperators().stream()
                 .filter(operator -> operator instanceof CteScan scan && scan.cteId() == cteId)

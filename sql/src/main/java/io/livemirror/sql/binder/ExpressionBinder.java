@@ -174,7 +174,8 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     private Expression bindLogical(Logical logical) {
         List<Expression> operands = new ArrayList<>();
         for (ExpressionNode operand : logical.operands()) {
-            operands.add(bindCondition(operand, logical.isAnd() ? "AND" : "OR"));
+            operands.add(withClause(clause.addLogicalGuard(logical.isAnd(), operands))
+                    .bindCondition(operand, logical.isAnd() ? "AND" : "OR"));
         }
         return logical.isAnd() ? new Expression.And(operands) : new Expression.Or(operands);
     }

@@ -7,6 +7,7 @@ import io.livemirror.execution.aggregate.AggregateFunctions;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.ast.ExpressionNode;
@@ -161,16 +162,23 @@ final class FunctionBinder {
     }
 
     private Expression addAggregate(FunctionCall call) {
-        SelectCalls calls = getSelectCalls("aggregate functions");
         AggregateInvocation invocation =
                 bindAggregate(call, binder.withClause(Clause.ofScalar("the arguments of an aggregate")));
         ColumnSet columns = context.pendingOperators.findInputColumns(
                 OperatorRewriter.getExpressions(new Aggregate(List.of(), List.of(invocation))));
-        if (!columns.intersects(calls.input.getOutputColumns())
+        ColumnSet localColumns = clause.selectCalls() != null
+                ? clause.selectCalls().input.getOutputColumns()
+                : ColumnSet.of(binder.scope().ranges().stream()
+                        .flatMap(range -> range.columns().stream())
+                        .map(NamedColumn::value)
+                        .toList());
+        if ((clause.selectCalls() != null || clause.name().equals("WHERE"))
+                && !columns.intersects(localColumns)
                 && !columns.isEmpty()
                 && invocation.arguments().stream().noneMatch(context.pendingOperators::hasPendingColumn)) {
             throw LivemirrorException.createUnsupported("an aggregate that reads only columns of an outer query");
         }
+        SelectCalls calls = getSelectCalls("aggregate functions");
         if (invocation.orderKeys().isEmpty() && ORDER_SENSITIVE_AGGREGATES.contains(invocation.name())) {
             // PostgreSQL feeds these in the order of a sorted subquery, or in sorted order with DISTINCT.
             List<OrderKey> keys = invocation.isDistinct()
@@ -188,7 +196,7 @@ final class FunctionBinder {
     }
 
     /** Binds the call of an aggregate, which may have an OVER clause. */
-    static AggregateInvocation bindAggregate(FunctionCall call, ExpressionBinder argumentBinder) {
+    static AggregateInvocation bindAggregate(FunctionCall call, ExpressionBinder callBinder) {
         String name = call.name().name();
         if (call.withinGroup() != AggregateFunctions.isOrderedSet(name)) {
             throw new LivemirrorException(
@@ -201,9 +209,15 @@ final class FunctionBinder {
             throw new LivemirrorException(
                     SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
         }
+        Expression filter = call.filter() == null
+                ? null
+                : callBinder.withClause(Clause.ofScalar("FILTER")).bindCondition(call.filter(), "FILTER");
+        ExpressionBinder argumentBinder = filter == null
+                ? callBinder
+                : callBinder.withClause(callBinder.clause().addGuard(() -> filter));
         List<OrderKey> orderKeys = bindSortItems(call.orderBy(), argumentBinder);
         List<Expression> arguments = new ArrayList<>(call.withinGroup() ? OrderKey.getValues(orderKeys) : List.of());
-        arguments.addAll(bindArguments(call, argumentBinder));
+        arguments.addAll(bindArguments(call, call.withinGroup() ? callBinder : argumentBinder));
         if (call.distinct() && !arguments.containsAll(OrderKey.getValues(orderKeys))) {
             throw new LivemirrorException(
                     SqlState.INVALID_COLUMN_REFERENCE,
@@ -219,9 +233,12 @@ final class FunctionBinder {
         if (call.withinGroup()) {
             orderKeys = List.of(orderKeys.getFirst().withValue(arguments.getFirst()));
         }
-        Expression filter = call.filter() == null
-                ? null
-                : argumentBinder.withClause(Clause.ofScalar("FILTER")).bindCondition(call.filter(), "FILTER");
+        // Arguments are computed for all rows. The direct arguments of an ordered-set aggregate belong to the group.
+        Guard guard = new Guard(filter == null || ExpressionProperties.isVolatile(filter) ? Literal.TRUE : filter);
+        arguments.subList(0, call.withinGroup() ? 1 : arguments.size()).replaceAll(guard::protectValue);
+        orderKeys = orderKeys.stream()
+                .map(key -> key.withValue(guard.protectValue(key.value())))
+                .toList();
         DataType resultType = AggregateFunctions.getResultType(
                 name, arguments.stream().map(Expression::type).toList());
         return new AggregateInvocation(

@@ -123,11 +123,12 @@ final class GroupingBinder {
     }
 
     private Expression replaceOuterColumns(Expression expression) {
-        return Expressions.rewriteBottomUp(
-                expression,
-                node -> node instanceof ColumnReference column
-                        ? replaceInputColumn(column, "subquery uses ungrouped column \"%s\" from outer query")
-                        : node);
+        return Expressions.rewriteBottomUp(expression, node -> switch (node) {
+            case ColumnReference column when context.pendingOperators.isPending(column) -> replaceOperandKeys(column);
+            case ColumnReference column ->
+                replaceInputColumn(column, "subquery uses ungrouped column \"%s\" from outer query");
+            default -> node;
+        });
     }
 
     private Expression replaceInputColumn(ColumnReference column, String errorMessage) {

@@ -5,12 +5,17 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.ast.SyntaxTrees;
 import io.livemirror.sql.logical.OrderKey;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the items of ORDER BY, GROUP BY and DISTINCT ON, which can name an output column or give its ordinal. */
-record OutputReferences(List<NamedColumn> outputs, ExpressionBinder binder) {
+record OutputReferences(
+        List<NamedColumn> outputs,
+        List<Map.Entry<ExpressionNode, NamedColumn>> outputsByNode,
+        ExpressionBinder binder) {
     List<OrderKey> bindSortItems(List<Query.SortItem> items) {
         return items.stream()
                 .map(item -> new OrderKey(
@@ -26,10 +31,21 @@ record OutputReferences(List<NamedColumn> outputs, ExpressionBinder binder) {
                 case ExpressionNode.ColumnName(List<String> parts, int _)
                 when parts.size() == 1 && Scope.findColumn(preferredColumns, parts.getFirst()) == null ->
                     findByName(parts.getFirst(), clauseName);
-                default -> null;
+                case ExpressionNode.ColumnName _ -> null;
+                default -> findRepeatedOutput(node);
             };
             return BindingErrors.checkComparable(output == null ? binder.bindExpression(node) : output);
         });
+    }
+
+    /** Each binding of a subquery or a window call makes a new column, so only the syntax shows that a key repeats one. */
+    private @Nullable Expression findRepeatedOutput(ExpressionNode node) {
+        return outputsByNode.stream()
+                .filter(output ->
+                        output.getValue().fields().isEmpty() && SyntaxTrees.areEquivalent(output.getKey(), node))
+                .map(output -> output.getValue().getScalarValue())
+                .findFirst()
+                .orElse(null);
     }
 
     private Expression findByOrdinal(ExpressionNode.Constant constant, String clauseName) {

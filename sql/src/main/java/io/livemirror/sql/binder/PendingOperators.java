@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The subqueries, window functions and set-returning functions that expressions refer to as columns. Each is added to
+ * The subqueries, their guards, window functions and set-returning functions that expressions refer to as columns. Each is added to
  * a plan just below the first operator that reads its result.
  */
 final class PendingOperators {
@@ -96,6 +96,12 @@ final class PendingOperators {
                 .forEach(defined -> entriesByColumnId.put(defined.index(), rewritten));
     }
 
+    /** Removes the order of the window that computes {@code column}. */
+    void removeWindowOrder(ColumnReference column) {
+        Window window = (Window) Objects.requireNonNull(entriesByColumnId.get(column.index())).operator;
+        addOperator(List.of(column), new Window(window.partitionKeys(), List.of(), window.calls()), null);
+    }
+
     /** Adds to {@code plan} the pending operators that {@code expressions} need. */
     LogicalNode attachOperators(LogicalNode plan, List<Expression> expressions) {
         List<TableFunction> functions = new ArrayList<>();
@@ -118,8 +124,10 @@ final class PendingOperators {
                 functions.add(function);
             } else if (entry.subquery != null) {
                 plan = LogicalNode.of(entry.operator, plan, entry.subquery);
+            } else if (entry.operator instanceof Window window) {
+                plan = attachWindow(plan, window);
             } else {
-                plan = attachWindow(plan, (Window) entry.operator);
+                plan = LogicalNode.of(entry.operator, plan);
             }
         }
         return plan;

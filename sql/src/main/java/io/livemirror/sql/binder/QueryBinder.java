@@ -180,7 +180,7 @@ final class QueryBinder {
         }
         ExpressionBinder binder = new ExpressionBinder(
                 context, scope.createChild(List.of(), input.columns()), Clause.ofScalar("ORDER BY"));
-        List<OrderKey> keys = new OutputReferences(input.columns(), binder).bindSortItems(query.orderBy());
+        List<OrderKey> keys = new OutputReferences(input.columns(), List.of(), binder).bindSortItems(query.orderBy());
         List<Expression> values = OrderKey.getValues(keys);
         if (query.body() instanceof Query.SetOperation
                 && !NamedColumn.getValues(input.columns()).containsAll(values)) {

@@ -13,7 +13,6 @@ import io.livemirror.sql.ast.FromItem;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.binder.FromBinder.BoundFrom;
 import io.livemirror.sql.logical.LogicalNode;
-import io.livemirror.sql.logical.LogicalOperator.CteScan;
 import io.livemirror.sql.logical.LogicalOperator.Scan;
 import io.livemirror.sql.logical.LogicalOperator.VirtualScan;
 import io.livemirror.sql.parser.SqlParser;
@@ -42,14 +41,8 @@ final class RelationBinder {
         QualifiedName name = table.name();
         Scope.CommonTable commonTable = name.schemaName() == null ? scope.findCommonTable(name.name()) : null;
         if (commonTable != null) {
-            List<NamedColumn> columns = commonTable.columns().stream()
-                    .map(column -> createColumn(column.name(), column.value().type()))
-                    .toList();
             return BoundFrom.of(
-                    new BoundQuery(LogicalNode.of(new CteScan(commonTable.cteId(), getReferences(columns))), columns),
-                    null,
-                    name.name(),
-                    table.alias());
+                    CommonTableBinder.bindScan(commonTable, context.allocator), null, name.name(), table.alias());
         }
         Relation relation = context.getLookup().findRelation(name.schemaName(), name.name());
         if (relation == null) {

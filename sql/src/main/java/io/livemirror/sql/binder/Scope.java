@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.logical.OrderKey;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,12 @@ record Scope(
         }
     }
 
-    /** A WITH query. Only the names and types of {@code columns} matter. */
-    record CommonTable(int cteId, List<NamedColumn> columns) {}
+    /**
+     * A WITH query. Only the names and types of {@code columns} matter.
+     *
+     * @param values its outputs, and then its other sort keys
+     */
+    record CommonTable(int cteId, List<NamedColumn> columns, List<Expression> values, List<OrderKey> ordering) {}
 
     Scope createChild(List<Range> childRanges, List<NamedColumn> childColumns) {
         return new Scope(this, childRanges, childColumns, Map.of());

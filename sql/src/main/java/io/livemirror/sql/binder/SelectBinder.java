@@ -12,12 +12,14 @@ import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
+import io.livemirror.sql.logical.LogicalOperator.Window;
 import io.livemirror.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +32,7 @@ final class SelectBinder {
     private final BindingContext context;
     private final Query.SelectBody select;
     private final Scope scope;
+    private final List<Map.Entry<ExpressionNode, NamedColumn>> outputsByNode = new ArrayList<>();
     private LogicalNode plan;
     private List<NamedColumn> outputs = List.of();
     private List<OrderKey> orderKeys = List.of();
@@ -55,7 +58,7 @@ final class SelectBinder {
                 ? Literal.TRUE
                 : new ExpressionBinder(context, scope, new Clause("HAVING", calls, false, false))
                         .bindCondition(select.having(), "HAVING");
-        OutputReferences references = new OutputReferences(outputs, outputBinder);
+        OutputReferences references = new OutputReferences(outputs, outputsByNode, outputBinder);
         orderKeys = references.bindSortItems(orderBy);
         distinctKeys = select.distinctOn().stream()
                 .map(node -> references.bindKey(node, "DISTINCT ON", List.of()))
@@ -63,6 +66,7 @@ final class SelectBinder {
         if (select.groupBy() != null
                 || select.having() != null
                 || !calls.getAggregateColumns().isEmpty()) {
+            calls.implicitlyOrderedWindows.forEach(context.pendingOperators::removeWindowOrder);
             GroupingBinder grouping = new GroupingBinder(context, scope, calls);
             grouping.bindKeys(select.groupBy(), references);
             mapValues(grouping::replaceKeys);
@@ -75,7 +79,7 @@ final class SelectBinder {
             // PostgreSQL keeps the order of a sorted subquery or a series, which the joins of subqueries would lose.
             orderKeys = calls.input.findOrdering();
         }
-        addDistinctAndSort();
+        addDistinctAndSort(calls.input.findOrdering());
         return new BoundQuery(plan, outputs);
     }
 
@@ -95,12 +99,12 @@ final class SelectBinder {
                 }
                 case ExpressionNode.FieldSelection selection
                 when selection.fieldName() == null -> columns.addAll(binder.bindFields(selection.operand()));
-                case ExpressionNode node ->
-                    columns.add(binder.bindColumn(node)
-                            .withName(
-                                    item.alias() != null
-                                            ? item.alias()
-                                            : ColumnNames.deriveName(node, context.subqueryNames)));
+                case ExpressionNode node -> {
+                    NamedColumn column = binder.bindColumn(node);
+                    columns.add(column.withName(
+                            item.alias() != null ? item.alias() : ColumnNames.deriveName(node, context.subqueryNames)));
+                    outputsByNode.add(Map.entry(node, column));
+                }
             }
         }
         return columns;
@@ -111,13 +115,17 @@ final class SelectBinder {
         plan = context.pendingOperators.attachOperators(plan, conjuncts).addFilter(conjuncts);
     }
 
-    /** Returns whether the plan joins subqueries to {@code input}, and otherwise only filters it and adds columns. */
+    /** Returns whether the plan adds subqueries or windows without keys to {@code input}, and otherwise only filters it and adds columns. */
     private boolean addsOnlySubqueries(LogicalNode input) {
         boolean hasSubquery = false;
         for (LogicalNode node = plan; !node.equals(input); node = node.getInput()) {
             switch (node.getOperator()) {
                 case Join join
                 when join.type() == JoinType.SINGLE || join.type() == JoinType.MARK -> hasSubquery = true;
+                case Window window
+                when window.partitionKeys().isEmpty()
+                        && (window.orderKeys().isEmpty() || window.orderKeys().equals(input.findOrdering())) ->
+                    hasSubquery = true;
                 case Filter _, Compute _ -> {}
                 default -> {
                     return false;
@@ -170,7 +178,7 @@ final class SelectBinder {
         plan = plan.addColumns(assignments);
     }
 
-    private void addDistinctAndSort() {
+    private void addDistinctAndSort(List<OrderKey> inputOrdering) {
         List<Expression> orderValues = OrderKey.getValues(orderKeys);
         if (select.distinct()) {
             List<Expression> values = NamedColumn.getValues(outputs);
@@ -195,6 +203,12 @@ final class SelectBinder {
                 }
                 sortKeys.add(OrderKey.createAscending(key));
             }
+        }
+        if (!distinctKeys.isEmpty()
+                && orderKeys.size() <= distinctKeys.size()
+                && plan.getOutputColumns().containsAll(ColumnSet.of(OrderKey.getValues(inputOrdering)))) {
+            // PostgreSQL keeps each key's first row of a sorted subquery.
+            sortKeys.addAll(inputOrdering);
         }
         if (!sortKeys.isEmpty()) {
             plan = LogicalNode.of(new Sort(sortKeys), plan);

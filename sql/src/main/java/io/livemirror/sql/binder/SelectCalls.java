@@ -26,6 +26,9 @@ final class SelectCalls {
     final Map<ColumnReference, List<Expression>> groupingArguments = new LinkedHashMap<>();
     final Map<Expression, TableFunction> setFunctions = new HashMap<>();
 
+    /** The window calls that take the order of {@link #input}, which an aggregate without GROUP BY then removes. */
+    final List<ColumnReference> implicitlyOrderedWindows = new ArrayList<>();
+
     SelectCalls(LogicalNode input, Query.SelectBody select) {
         this.input = input;
         this.windows = select.windows();

@@ -15,11 +15,14 @@ import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.logical.AggregateInvocation;
+import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
+import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the subqueries of expressions, each as a join with the enclosing query or as a constant that is computed once. */
 final class SubqueryBinder {
@@ -46,7 +49,11 @@ final class SubqueryBinder {
 
     Expression bindComparison(ExpressionNode.SubqueryComparison comparison) {
         BoundQuery query = bindQuery(comparison.query());
-        List<Expression> operands = binder.bindRow(comparison.operand());
+        List<Expression> operands = binder.bindRow(comparison.operand()).stream()
+                .map(operand -> Expressions.canFail(operand)
+                        ? new Guard(binder.clause().combineGuards()).protectValue(operand)
+                        : operand)
+                .toList();
         if (operands.size() != query.columns().size()) {
             throw new LivemirrorException(
                     SqlState.SYNTAX_ERROR,
@@ -82,14 +89,32 @@ final class SubqueryBinder {
 
     private Expression addScalar(LogicalNode plan, ColumnReference column) {
         // A second row is an error only for the rows that evaluate the subquery.
-        List<Expression> guards = plan.hasAtMostOneRow()
-                ? List.of()
-                : Expressions.splitConjuncts(binder.clause().combineGuards());
-        if (plan.getFreeColumns().isEmpty() && guards.isEmpty()) {
+        boolean isCorrelated = !plan.getFreeColumns().isEmpty();
+        List<Expression> guards =
+                plan.hasAtMostOneRow() || !(isCorrelated || binder.clause().isConditional())
+                        ? List.of()
+                        : Expressions.splitConjuncts(binder.clause().combineGuards());
+        if (!isCorrelated && guards.isEmpty()) {
             return context.addInitialQuery(plan, column);
         }
-        context.pendingOperators.addOperator(List.of(column), new Join(JoinType.SINGLE, guards), plan);
+        Guard guard = createGuard(plan);
+        context.pendingOperators.addOperator(
+                List.of(column),
+                new Join(JoinType.SINGLE, guards),
+                guard == null ? plan : guard.protectOutputs(guard.protectSubquery(plan)));
         return column;
+    }
+
+    /** Returns null unless {@code plan} is correlated and guarded. The condition is a column, which GROUP BY can rewrite. */
+    private @Nullable Guard createGuard(LogicalNode plan) {
+        Expression condition =
+                plan.getFreeColumns().isEmpty() ? Literal.TRUE : binder.clause().combineGuards();
+        if (condition.equals(Literal.TRUE)) {
+            return null;
+        }
+        Assignment isEvaluated = context.allocator.createAssignment(condition);
+        context.pendingOperators.addOperator(List.of(isEvaluated.column()), new Compute(List.of(isEvaluated)), null);
+        return new Guard(isEvaluated.column());
     }
 
     private Expression addArray(BoundQuery query) {
@@ -118,8 +143,11 @@ final class SubqueryBinder {
 
     private Expression addMark(LogicalNode plan, List<Expression> membershipTests) {
         ColumnReference mark = context.allocator.allocateColumn(DataType.BOOLEAN);
+        Guard guard = createGuard(plan);
         context.pendingOperators.addOperator(
-                List.of(mark), new Join(JoinType.MARK, List.of(), membershipTests, mark, false), plan);
+                List.of(mark),
+                new Join(JoinType.MARK, List.of(), membershipTests, mark, false),
+                guard == null ? plan : guard.protectSubquery(plan));
         return mark;
     }
 }

@@ -3,6 +3,7 @@ package io.livemirror.sql.binder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.aggregate.AggregateFunctions;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.ConstantFolder;
@@ -86,6 +87,7 @@ final class WindowBinder {
         if (orderKeys.isEmpty() && !calls.isGrouped && dependsOnRowOrder(name, frame)) {
             // PostgreSQL reads the rows of a sorted subquery in their order. They remain peers, so RANGE includes all.
             orderKeys.addAll(calls.input.findOrdering());
+            calls.implicitlyOrderedWindows.add(invocation.column());
             frame = frame.unit() == WindowFrame.Unit.ROWS ? frame : frame.extendToPartition();
         }
         context.pendingOperators.addOperator(
@@ -220,6 +222,12 @@ final class WindowBinder {
             throw LivemirrorException.createUnsupported(
                     "RANGE with column type " + key.value().type().formatName() + " and offset type "
                             + offset.type().formatName());
+        }
+        if (key.value().type().kind() == TypeKind.BIGINT) {
+            // A bound can lie beyond the range of bigint.
+            offset = Coercions.coerceImplicitly(offset, offsetType);
+            keyType = DataType.NUMERIC;
+            offsetType = DataType.NUMERIC;
         }
         offset = Coercions.coerceImplicitly(offset, offsetType);
         if (ConstantFolder.foldImmutable(ExpressionResolver.resolveOperator("<", offset, Literal.ofUnknown("0")))

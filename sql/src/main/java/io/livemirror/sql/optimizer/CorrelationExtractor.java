@@ -41,11 +41,17 @@ record CorrelationExtractor(ColumnAllocator allocator, ColumnSet outerColumns) {
     /** Equalities between outer values and {@code keys}, so that each outer row selects whole partitions. */
     private record Partitions(LogicalNode plan, List<Assignment> keys, List<Expression> predicates) {}
 
-    /** Returns null if an outer column is read in a position from which it cannot be pulled. */
+    /**
+     * Returns null if an outer column is read in a position from which it cannot be pulled, or if a volatile call would no
+     * longer run for each outer row.
+     */
     @Nullable
     Extraction extractPredicates(LogicalNode node) {
         if (!node.getFreeColumns().intersects(outerColumns)) {
-            return new Extraction(node, List.of());
+            return hasVolatileCall(node.listExpressions()) ? null : new Extraction(node, List.of());
+        }
+        if (hasVolatileCall(OperatorRewriter.getExpressions(node.getOperator()))) {
+            return null;
         }
         return switch (node.getOperator()) {
             case Filter filter -> addConjuncts(extractPredicates(node.getInput()), filter.conjuncts());
@@ -82,13 +88,17 @@ record CorrelationExtractor(ColumnAllocator allocator, ColumnSet outerColumns) {
         };
     }
 
+    static boolean hasVolatileCall(List<Expression> expressions) {
+        return expressions.stream().anyMatch(ExpressionProperties::isVolatile);
+    }
+
     private @Nullable Extraction extractThrough(LogicalNode input, UnaryOperator<LogicalNode> parentBuilder) {
         Extraction extraction = extractPredicates(input);
         return extraction == null ? null : extraction.withPlan(parentBuilder.apply(extraction.plan));
     }
 
     private @Nullable Extraction addConjuncts(@Nullable Extraction input, List<Expression> conjuncts) {
-        if (input == null || conjuncts.stream().anyMatch(ExpressionProperties::isVolatile)) {
+        if (input == null) {
             return null;
         }
         List<Expression> predicates = Stream.concat(
@@ -104,10 +114,10 @@ record CorrelationExtractor(ColumnAllocator allocator, ColumnSet outerColumns) {
     /** Groups by the correlated keys too. Without keys of its own, the aggregate loses its row for an empty input. */
     @Nullable
     Extraction extractFromAggregate(Aggregate aggregate, LogicalNode input) {
-        Partitions partitions =
-                ColumnSet.of(OperatorRewriter.getExpressions(aggregate)).intersects(outerColumns)
-                        ? null
-                        : findPartitions(input);
+        List<Expression> expressions = OperatorRewriter.getExpressions(aggregate);
+        Partitions partitions = ColumnSet.of(expressions).intersects(outerColumns) || hasVolatileCall(expressions)
+                ? null
+                : findPartitions(input);
         if (partitions == null) {
             return null;
         }

@@ -80,9 +80,11 @@ final class ExpressionSimplifier {
                         .map(ExpressionSimplifier::replaceNullConditions)
                         .toList());
             case Or or ->
-                createOr(or.operands().stream()
-                        .map(ExpressionSimplifier::replaceNullConditions)
-                        .toList());
+                createOr(
+                        or.operands().stream()
+                                .map(ExpressionSimplifier::replaceNullConditions)
+                                .toList(),
+                        true);
             default -> predicate;
         };
     }
@@ -137,6 +139,11 @@ final class ExpressionSimplifier {
 
     /** Creates a disjunction, and extracts the conjuncts that all its branches share, such as a join condition. */
     static Expression createOr(List<Expression> operands) {
+        return createOr(operands, false);
+    }
+
+    /** Only a filter's conjuncts have no defined order. Elsewhere a conjunct that can fail stays behind its guards. */
+    private static Expression createOr(List<Expression> operands, boolean isFilter) {
         List<Expression> branches = operands.stream()
                 .flatMap(operand -> operand instanceof Or or ? or.operands().stream() : Stream.of(operand))
                 .filter(branch -> !branch.equals(Literal.FALSE))
@@ -147,7 +154,8 @@ final class ExpressionSimplifier {
             return branches.getFirst();
         }
         List<Expression> factors = new ArrayList<>(Expressions.splitConjuncts(branches.getFirst()));
-        factors.removeIf(ExpressionProperties::isVolatile);
+        factors.removeIf(
+                factor -> ExpressionProperties.isVolatile(factor) || (!isFilter && Expressions.canFail(factor)));
         branches.forEach(branch -> factors.retainAll(Expressions.splitConjuncts(branch)));
         if (factors.isEmpty()) {
             return mergeEqualities(branches);

@@ -138,7 +138,7 @@ record InequalityDecorrelator(ColumnAllocator allocator) {
     private @Nullable LogicalNode joinAggregate(
             LogicalNode outer, List<AggregateInvocation> calls, LogicalNode subquery, ColumnSet required) {
         CorrelationExtractor.Extraction inner = extractPredicates(outer, subquery.getInput());
-        if (inner == null) {
+        if (inner == null || CorrelationExtractor.hasVolatileCall(subquery.listExpressions())) {
             return null;
         }
         List<ColumnReference> outerColumns = listColumns(outer, required);

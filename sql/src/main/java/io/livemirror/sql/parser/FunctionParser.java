@@ -17,7 +17,7 @@ import java.util.Set;
 final class FunctionParser {
     private static final Set<String> UNSUPPORTED_SYNTAX = Keywords.splitWords("""
             json_array json_arrayagg json_exists json_objectagg json_query json_scalar json_serialize json_table
-            json_value xmlelement xmlexists xmlforest xmlparse xmlpi xmlroot xmlserialize xmltable treat""");
+            json_value normalize xmlelement xmlexists xmlforest xmlparse xmlpi xmlroot xmlserialize xmltable treat""");
 
     private final TokenStream tokens;
     private final QueryParser queries;

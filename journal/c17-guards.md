@@ -1,0 +1,14 @@
+# C17: `FILTER`, `CASE`, `coalesce` and `OR` did not guard their operands
+
+Found by an independent test of SQL. Scripts: `tools/repro/sql/aggregate_filter_evaluates_rejected_rows.py` and
+`tools/repro/sql/case_guard_ignored.py`.
+
+**Cause.** Aggregate arguments and the keys of decorrelated joins are computed for all rows, and `OR` moved a shared conjunct first.
+
+**Fix.** `Guard` wraps what can fail in a `CASE` on the guard: an aggregate's arguments, the operand of `IN`, and the computations of a
+subquery that read an outer row. Plain comparisons stay join keys. A subquery reads its guard as a column, because a copy of the
+expression inside it would not match `GROUP BY`. Outside a filter, `OR` extracts only conjuncts that cannot fail.
+
+**Left.** An uncorrelated subquery runs even if no row needs it, and a volatile guard does not guard.
+
+**Test.** The section "Guards" of `queries.sql`. **Cost.** A guard is evaluated twice.
