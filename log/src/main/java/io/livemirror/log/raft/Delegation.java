@@ -202,6 +202,18 @@ final class Delegation {
         }
     }
 
+    /** Like {@link Leadership#settleHeldBytes}, for relays. */
+    long settleHeldBytes(int nodeId) {
+        for (Peer peer : peers) {
+            if (peer.nodeId == nodeId) {
+                boolean isInFlight = peer.responsive && peer.relayedIndex > peer.durableIndex;
+                return peer.reader.discardLoadedEntries()
+                        + (isInFlight ? log.countBytes(peer.durableIndex, peer.relayedIndex) : 0);
+            }
+        }
+        return 0;
+    }
+
     private boolean awaitsNotice(Peer peer) {
         return group.getTarget().servingIds().contains(peer.nodeId)
                 || peer.hasFlag(MemberFlags.SERVING)
@@ -264,7 +276,14 @@ final class Delegation {
         peer.relayedIndex = Math.max(peer.relayedIndex, peer.lastIndex);
         while (peer.relayedIndex < log.getLastIndex()
                 && log.countBytes(peer.durableIndex, peer.relayedIndex) < windowBytes) {
-            List<LogEntry> entries = peer.reader.read(peer.relayedIndex + 1, log.getLastIndex(), windowBytes);
+            List<LogEntry> entries = group.getSendWindows()
+                    .readEntries(
+                            peer.nodeId,
+                            peer.reader,
+                            peer.durableIndex,
+                            peer.relayedIndex + 1,
+                            log.getLastIndex(),
+                            windowBytes);
             if (entries.isEmpty()) {
                 return;
             }

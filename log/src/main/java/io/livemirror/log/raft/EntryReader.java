@@ -12,6 +12,7 @@ public final class EntryReader {
     private final RaftGroup group;
     private final WriteAheadLog wal;
     private boolean reading;
+    private long readingBytes;
     private long loadedIndex;
     private List<LogEntry> loadedEntries = List.of();
 
@@ -39,11 +40,8 @@ public final class EntryReader {
             return List.of();
         }
         List<LogEntry> entries = new ArrayList<>();
-        for (long index = firstIndex;
-                index <= lastIndex
-                        && (!cached || table.isCached(index))
-                        && log.countBytes(firstIndex - 1, index - 1) <= windowBytes / 4;
-                index++) {
+        long endIndex = findReadEnd(firstIndex, lastIndex, windowBytes);
+        for (long index = firstIndex; index <= endIndex && (!cached || table.isCached(index)); index++) {
             entries.add(table.getEntry(index));
         }
         if (cached) {
@@ -51,6 +49,25 @@ public final class EntryReader {
         }
         loadBodies(firstIndex, entries);
         return List.of();
+    }
+
+    /** Returns the last entry that {@link #read} can return for these arguments. */
+    public long findReadEnd(long firstIndex, long lastIndex, int windowBytes) {
+        GroupLog log = group.getLog();
+        if (log.countBytes(firstIndex - 1, lastIndex) <= windowBytes / 4) {
+            return lastIndex;
+        }
+        long index = firstIndex;
+        while (index < lastIndex && log.countBytes(firstIndex - 1, index) <= windowBytes / 4) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Frees the entries that were loaded and not taken, and returns the size of those that are being read. */
+    public long discardLoadedEntries() {
+        loadedEntries = List.of();
+        return reading ? readingBytes : 0;
     }
 
     private void loadBodies(long firstIndex, List<LogEntry> entries) {
@@ -63,6 +80,7 @@ public final class EntryReader {
             lengths[offset] = table.isCached(index) ? 0 : table.getBodyBytes(index);
         }
         reading = true;
+        readingBytes = group.getLog().countBytes(firstIndex - 1, firstIndex + entries.size() - 1);
         wal.readBodies(positions, lengths, bodies -> {
             reading = false;
             group.markChanged();

@@ -166,6 +166,16 @@ final class Leadership {
         transfer.continueTransfer();
     }
 
+    /** Frees what was loaded for a follower and not sent, and returns the bytes in flight to it or being read for it. */
+    long settleHeldBytes(int nodeId) {
+        FollowerProgress follower = findFollower(nodeId);
+        if (follower == null) {
+            return 0;
+        }
+        return follower.reader.discardLoadedEntries()
+                + (follower.responsive ? log.countBytes(follower.windowStartIndex, follower.nextIndex - 1) : 0);
+    }
+
     /** Runs the timers, and returns false if this member must resign. */
     boolean tick() {
         long nowNanos = node.getNowNanos();
@@ -322,7 +332,14 @@ final class Leadership {
                 && !isSupplied
                 && follower.nextIndex <= lastIndex
                 && log.countBytes(follower.windowStartIndex, follower.nextIndex - 1) < windowBytes) {
-            List<LogEntry> entries = follower.reader.read(follower.nextIndex, lastIndex, windowBytes);
+            List<LogEntry> entries = group.getSendWindows()
+                    .readEntries(
+                            follower.nodeId,
+                            follower.reader,
+                            follower.windowStartIndex,
+                            follower.nextIndex,
+                            lastIndex,
+                            windowBytes);
             if (entries.isEmpty()) {
                 break;
             }

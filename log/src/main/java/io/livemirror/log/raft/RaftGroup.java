@@ -21,6 +21,7 @@ public final class RaftGroup {
     private final GroupLog log;
     private final Elections elections;
     private final EntryRelocator relocator;
+    private final SendWindows sendWindows;
     private final List<Runnable> deferredSends = new ArrayList<>();
     private TargetMembership target;
     private Runnable listener = () -> {};
@@ -56,6 +57,7 @@ public final class RaftGroup {
         commitIndex = log.getSnapshot().index();
         elections = new Elections(this, node, log);
         relocator = new EntryRelocator(this, node);
+        sendWindows = new SendWindows(this, node);
         elections.scheduleCampaign();
     }
 
@@ -400,7 +402,18 @@ public final class RaftGroup {
             }
         }
         relocator.continueCopying();
+        sendWindows.shrinkShares(this::settleHeldBytes);
         log.evictBodies(Math.min(consumedIndex, computeReplicatedIndex()), getWindowBytes());
+    }
+
+    private long settleHeldBytes(int peerId) {
+        Delegation current = findDelegation();
+        return (leadership == null ? 0 : leadership.settleHeldBytes(peerId))
+                + (current == null ? 0 : current.settleHeldBytes(peerId));
+    }
+
+    SendWindows getSendWindows() {
+        return sendWindows;
     }
 
     /** Returns, on a leader, whether the writer may have chosen entries that this log lacks. */
@@ -436,6 +449,7 @@ public final class RaftGroup {
 
     void markDropped() {
         dropped = true;
+        sendWindows.releaseShares();
     }
 
     boolean isDropped() {

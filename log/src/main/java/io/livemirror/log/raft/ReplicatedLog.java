@@ -26,7 +26,10 @@ import org.agrona.collections.Int2ObjectHashMap;
  * write and one message per node.
  */
 public final class ReplicatedLog implements Closeable {
+    private static final int MIN_UNSYNCED_BYTES = 8 << 20;
     private static final int MAX_UNSYNCED_BYTES = 64 << 20;
+    /** A third of what a connection may queue. */
+    private static final int MAX_SEND_WINDOW_BYTES = 32 << 20;
 
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final long MIN_STALL_NANOS = 20_000_000;
@@ -35,7 +38,9 @@ public final class ReplicatedLog implements Closeable {
     private final LogOptions options;
     private final int nodeId;
     private final WriteAheadLog wal;
+    private final Transport transport;
     private final Outbox outbox;
+    private final Int2ObjectHashMap<SharedWindow> sendWindowsByPeerId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<RaftGroup> groups = new Int2ObjectHashMap<>();
     private final Queue<RaftGroup> changedGroups = new ArrayDeque<>();
     private final WriteAheadLog.Listener walListener = new DurabilityListener();
@@ -63,6 +68,7 @@ public final class ReplicatedLog implements Closeable {
         this.options = options;
         nodeId = transport.getLocalNodeId();
         wal = new WriteAheadLog(environment, options.segmentBytes(), replicated);
+        this.transport = transport;
         outbox = new Outbox(transport);
         nextTickNanos = getNowNanos();
         nextDeadlineNanos = nextTickNanos;
@@ -181,7 +187,9 @@ public final class ReplicatedLog implements Closeable {
     }
 
     boolean hasBackpressure() {
-        return isFull() || wal.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
+        return isFull()
+                || wal.getUnsyncedBytes()
+                        > Math.clamp(2 * options.totalWindowBytes(), MIN_UNSYNCED_BYTES, MAX_UNSYNCED_BYTES);
     }
 
     int computeFlags() {
@@ -231,6 +239,19 @@ public final class ReplicatedLog implements Closeable {
 
     Outbox getOutbox() {
         return outbox;
+    }
+
+    SharedWindow getSendWindow(int peerId) {
+        return sendWindowsByPeerId.computeIfAbsent(peerId, _ -> new SharedWindow(getSendWindowBytes()));
+    }
+
+    /** Returns whether the connection still queues a whole window, as it does when entries were repeated after a timeout. */
+    boolean isCongested(int peerId) {
+        return transport.getQueuedBytes(peerId, Channel.LOG) > getSendWindowBytes();
+    }
+
+    private long getSendWindowBytes() {
+        return Math.min(options.totalWindowBytes(), MAX_SEND_WINDOW_BYTES);
     }
 
     CatchUpWindows getCatchUpWindows() {

@@ -5,7 +5,6 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * failure is fatal, because the state of the file is then unknown.
  */
 public final class WriteAheadLog implements Closeable {
+    /** Each read thread keeps a buffer of this size, however large the bodies are. */
+    private static final int READ_CHUNK_BYTES = 256 << 10;
+
     private static final ThreadLocal<BlockBuffer> READ_BUFFER = ThreadLocal.withInitial(BlockBuffer::new);
 
     private final WalEnvironment environment;
@@ -212,13 +214,20 @@ public final class WriteAheadLog implements Closeable {
             return null;
         }
         int offset = Segment.extractOffset(position);
-        int offsetInBlock = offset % Disk.BLOCK_BYTES;
         try {
-            ByteBuffer blocks = READ_BUFFER
-                    .get()
-                    .read(segment.file, offset - offsetInBlock, offsetInBlock + length + Integer.BYTES);
             byte[] body = new byte[length];
-            int checksum = blocks.position(offsetInBlock).get(body).getInt();
+            int checksum = 0;
+            for (int start = 0, end = 0; end < length; start = end) {
+                end = Math.min(length, start + READ_CHUNK_BYTES);
+                int offsetInBlock = (offset + start) % Disk.BLOCK_BYTES;
+                // The 4 bytes after the last chunk are the checksum.
+                checksum = READ_BUFFER
+                        .get()
+                        .read(segment.file, offset + start - offsetInBlock, offsetInBlock + end - start + Integer.BYTES)
+                        .position(offsetInBlock)
+                        .get(body, start, end - start)
+                        .getInt();
+            }
             return checksum == WalFormat.computeBodyChecksum(body, position) ? body : null;
         } catch (IOException e) {
             // The file of a released segment may have been deleted. The caller knows whether the body is still live.

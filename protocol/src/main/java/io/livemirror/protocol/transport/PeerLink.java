@@ -74,6 +74,10 @@ final class PeerLink {
         }
     }
 
+    long getQueuedBytes() {
+        return queuedBytes.get();
+    }
+
     /** Takes over a connection that the peer has opened. The peer sends nothing more until it is answered. */
     void acceptConnection(PeerConnection connection, PeerHandshake handshake) {
         var _ = connection.getSocket().deregister().addListener(_ -> {

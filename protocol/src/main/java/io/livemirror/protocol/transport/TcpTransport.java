@@ -47,6 +47,12 @@ public final class TcpTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public long getQueuedBytes(int nodeId, Channel channel) {
+        PeerLink link = links.get(new LinkKey(nodeId, TrafficClass.ofChannel(channel)));
+        return link == null ? 0 : link.getQueuedBytes();
+    }
+
+    @Override
     public void register(Channel channel, MessageReceiver receiver) {
         receivers.put(channel, receiver);
     }

@@ -17,6 +17,11 @@ public interface Transport {
      */
     void send(int nodeId, Channel channel, ByteBuffer... parts);
 
+    /** Returns the size of the messages to {@code nodeId} that wait in the queue of {@code channel}'s connection. */
+    default long getQueuedBytes(int nodeId, Channel channel) {
+        return 0;
+    }
+
     /** Sets the one receiver of {@code channel}. Messages that arrive before this call are dropped. */
     void register(Channel channel, MessageReceiver receiver);
 

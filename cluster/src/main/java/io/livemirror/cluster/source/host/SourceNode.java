@@ -29,6 +29,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.ReplicatedLog;
+import io.livemirror.log.raft.SharedWindow;
 import io.livemirror.log.wal.WalEnvironment;
 import io.livemirror.protocol.ingest.Envelope;
 import io.livemirror.protocol.ingest.IngestMessage;
@@ -110,7 +111,8 @@ public final class SourceNode implements IngestService, ServingStores {
                 restoreExecutor,
                 environment.readExecutor(),
                 options.checkpointInterval(),
-                new LargeBatchMemory(HeapShare.INGEST.getBytes() / 2));
+                new LargeBatchMemory(HeapShare.INGEST.getBytes() / 2),
+                new SharedWindow(options.log().totalWindowBytes()));
         pins = new ClusterPins(transport, clock, catalog.nodes().keySet(), this, storage, restoreExecutor);
         exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace(), pins);
         objects = new ObjectService(transport, replayEnvironment, catalog, this::findSession);
@@ -121,7 +123,8 @@ public final class SourceNode implements IngestService, ServingStores {
                 environment.random(),
                 logExecutor,
                 environment.readExecutor(),
-                replayEnvironment.largeBatchMemory());
+                replayEnvironment.largeBatchMemory(),
+                new SharedWindow(options.log().totalWindowBytes()));
         for (int sourceId : log.getRecoveredGroupIds()) {
             SourceDefinition definition = catalog.sources().get(sourceId);
             if (definition != null) {

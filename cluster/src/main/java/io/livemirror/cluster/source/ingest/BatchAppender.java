@@ -71,6 +71,10 @@ final class BatchAppender {
         return validation == null && batch.error != null;
     }
 
+    boolean isValidating() {
+        return validation != null;
+    }
+
     /** Frees the memory of a batch that is no longer the next one. */
     void cancelValidation() {
         if (validation != null && validation.tryCancel()) {

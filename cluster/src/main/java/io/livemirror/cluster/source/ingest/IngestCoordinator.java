@@ -29,6 +29,7 @@ public final class IngestCoordinator {
     private final IngestEnvironment environment;
     private final BatchAppender appender;
     private final Map<Long, RemoteStream> streams = new LinkedHashMap<>();
+    private final ItemMemory itemMemory;
     private @Nullable EpochController controller;
     private @Nullable LocalStream local;
     private @Nullable String error;
@@ -38,6 +39,7 @@ public final class IngestCoordinator {
         this.group = group;
         this.tail = tail;
         this.environment = environment;
+        itemMemory = new ItemMemory(environment.itemWindow().createShare(group::markChanged), streams.values());
         appender = new BatchAppender(group, tail, environment);
     }
 
@@ -55,7 +57,8 @@ public final class IngestCoordinator {
             streams.remove(
                     Collections.min(streams.values(), Comparator.comparingLong(other -> other.contactMicros)).senderId);
         }
-        RemoteStream stream = streams.computeIfAbsent(incoming.envelope.senderId(), _ -> new RemoteStream(incoming));
+        RemoteStream stream =
+                streams.computeIfAbsent(incoming.envelope.senderId(), _ -> new RemoteStream(incoming, itemMemory));
         stream.contactMicros = environment.clock().getMicros();
         stream.receiveMessage(incoming, RemoteStream.computeWindowBytes(group));
         if (incoming.envelope.message() instanceof StreamMessage.OpenRequest && !group.isLeader()) {
@@ -82,6 +85,8 @@ public final class IngestCoordinator {
     public void advanceStreams(long savedIndex, SourceState savedState) {
         expireStreams();
         appendItems();
+        itemMemory.settleShare(
+                RemoteStream.computeWindowBytes(group), environment.clock().getMicros());
         if (controller != null && group.isLeader()) {
             controller.advanceEpoch(local);
         }
@@ -110,6 +115,7 @@ public final class IngestCoordinator {
     /** Ends all senders with an error. */
     public void rejectStreams(LivemirrorException cause) {
         appender.cancelValidation();
+        itemMemory.releaseShare();
         streams.values().forEach(stream -> stream.reject(cause));
         if (local != null) {
             local.reject(cause);
@@ -157,6 +163,9 @@ public final class IngestCoordinator {
     private boolean tryAppendItem(RemoteStream stream, StreamMessage.Item item, @Nullable IncomingBatch batch) {
         if (batch != null) {
             boolean isAppended = appender.tryAppend(batch);
+            if (isAppended || appender.isValidating()) {
+                itemMemory.recordProgress(environment.clock().getMicros());
+            }
             if (!isAppended && appender.hasRefused(batch)) {
                 stream.refuseItem(item, Objects.requireNonNull(batch.error), batch.isErrorTemporary);
                 group.requestRelays();

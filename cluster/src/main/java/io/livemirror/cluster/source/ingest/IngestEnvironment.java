@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.ingest;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.log.raft.SharedWindow;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -11,6 +12,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random is unpredictable outside the simulator, and used only by the log thread
  * @param validationExecutor validates the batches that would delay a network thread
+ * @param itemWindow bounds the items that wait for the log beyond their senders' windows
  */
 public record IngestEnvironment(
         CatalogService catalogs,
@@ -18,4 +20,5 @@ public record IngestEnvironment(
         RandomGenerator random,
         Executor logExecutor,
         Executor validationExecutor,
-        LargeBatchMemory largeBatchMemory) {}
+        LargeBatchMemory largeBatchMemory,
+        SharedWindow itemWindow) {}

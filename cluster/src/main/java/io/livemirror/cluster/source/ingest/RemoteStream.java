@@ -26,6 +26,7 @@ final class RemoteStream {
     long contactMicros;
 
     private final int sourceId;
+    private final ItemMemory memory;
     private final NavigableMap<Long, QueuedItem> items = new TreeMap<>();
     private SenderLink link;
     private StreamMessage.@Nullable Poll poll;
@@ -39,7 +40,8 @@ final class RemoteStream {
 
     record QueuedItem(StreamMessage.Item item, @Nullable IncomingBatch batch) {}
 
-    RemoteStream(IncomingMessage first) {
+    RemoteStream(IncomingMessage first, ItemMemory memory) {
+        this.memory = memory;
         sourceId = first.envelope.sourceId();
         senderId = first.envelope.senderId();
         link = first.link;
@@ -135,7 +137,7 @@ final class RemoteStream {
                     computeWindowBytes(group),
                     poll == null ? 0 : poll.sentMicros()));
         }
-        if (isOpen && poll != null) {
+        if (isOpen && poll != null && !memory.isWaiting()) {
             long missingNumber = epoch.itemCount() + 1;
             while (items.containsKey(missingNumber)) {
                 missingNumber++;
@@ -153,12 +155,21 @@ final class RemoteStream {
     void selectEpoch(long newEpochId) {
         if (newEpochId != epochId) {
             epochId = newEpochId;
-            items.clear();
-            queuedBytes = 0;
+            discardItems();
             reportedNumber = 0;
             refusedNumber = 0;
             hasReportedEnd = false;
         }
+    }
+
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    /** The sender repeats the items that are not saved. */
+    void discardItems() {
+        items.clear();
+        queuedBytes = 0;
     }
 
     /** A full queue drops the newest item, which the sender repeats, or after a gap the oldest, which the other members have. */
@@ -169,6 +180,9 @@ final class RemoteStream {
         hasGap &= items.isEmpty() || queued.item().number() > items.firstKey();
         while (queuedBytes > windowBytes) {
             removeItem(hasGap ? items.firstKey() : items.lastKey());
+        }
+        if (queued.batch() != null && !memory.tryAdmit(queued.item().computeSize(), windowBytes, contactMicros)) {
+            return;
         }
         if (queued.batch() != null && queuedBytes > MAX_DECODED_QUEUE_BYTES) {
             queued.batch().discardDecoded();

@@ -101,9 +101,15 @@ final class EntryPrefetcher {
 
     /** Returns false if the next entries are being read from disk. */
     private boolean requestEntries(SourceStore store, LogTail tail) {
+        if (isOversized(requestedIndex + 1)) {
+            requestedIndex++;
+            return true;
+        }
+        long endIndex = reader.findReadEnd(requestedIndex + 1, log.getLastIndex(), WINDOW_BYTES);
+        endIndex -= isOversized(endIndex) ? 1 : 0;
         Task task = new Task(requestedIndex);
         List<Request> requests = new ArrayList<>();
-        for (LogEntry entry : reader.read(requestedIndex + 1, log.getLastIndex(), WINDOW_BYTES)) {
+        for (LogEntry entry : reader.read(requestedIndex + 1, endIndex, WINDOW_BYTES)) {
             requestedIndex++;
             if (!entry.membership()
                     && SourceEntryCodec.decode(entry.header()) instanceof SourceEntry.Changes
@@ -120,6 +126,11 @@ final class EntryPrefetcher {
             });
         }
         return requestedIndex > task.previousIndex;
+    }
+
+    /** Returns whether holding the entry in every group at once would exceed the node's memory for entries. */
+    private boolean isOversized(long index) {
+        return log.countBytes(index - 1, index) > Math.max(WINDOW_BYTES, 2L * group.getWindowBytes());
     }
 
     private void finishTask(Task task, List<Result> taskResults) {

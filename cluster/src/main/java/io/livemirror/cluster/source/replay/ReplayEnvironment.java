@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.replay;
 
 import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
+import io.livemirror.log.raft.SharedWindow;
 import io.livemirror.storage.StorageEngine;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -26,4 +27,5 @@ public record ReplayEnvironment(
         Executor restoreExecutor,
         Executor prefetchExecutor,
         Duration checkpointInterval,
-        LargeBatchMemory largeBatchMemory) {}
+        LargeBatchMemory largeBatchMemory,
+        SharedWindow entryWindow) {}

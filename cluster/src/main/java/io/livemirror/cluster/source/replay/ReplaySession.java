@@ -13,6 +13,7 @@ import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.log.raft.EntryReader;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.raft.SharedWindow;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.GarbageObjects;
@@ -46,6 +47,9 @@ public final class ReplaySession {
     private final SteadyClock clock;
     private final Replayer replayer;
     private final EntryReader reader;
+    /** Has the entries that are read or submitted, and not applied, beyond the group's own window. */
+    private final SharedWindow.Share entryShare;
+
     private final EntryPrefetcher prefetcher;
     private final BatchAssembler assembler;
     private final CheckpointSchedule schedule;
@@ -88,6 +92,7 @@ public final class ReplaySession {
         log = group.getLog();
         clock = environment.clock();
         reader = group.createReader();
+        entryShare = environment.entryWindow().createShare(group::markChanged);
         assembler = new BatchAssembler(
                 environment.largeBatchMemory(), () -> environment.logExecutor().execute(group::markChanged));
         prefetcher = new EntryPrefetcher(group, environment);
@@ -117,6 +122,7 @@ public final class ReplaySession {
         updateUploader(control);
         long prefetchedIndex = prefetcher.advancePrefetch(store, tail, submittedIndex, appliedIndex);
         submitEntries(Math.min(prefetchedIndex, committed.getBoundaryIndex()));
+        entryShare.shrinkTo(reader.discardLoadedEntries() + countExcessBytes(submittedIndex));
         if (clock.getMicros() >= nextTickMicros && !replayer.hasPendingTick()) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
             replayer.tick(horizonMicros, schedule.isDue(horizonMicros) && uploadTerm > 0 && guard.permitsCheckpoint());
@@ -211,6 +217,7 @@ public final class ReplaySession {
     /** Closes the store, and then runs {@code continuation} on a thread that may block. */
     public void close(Runnable continuation) {
         assembler.release();
+        entryShare.release();
         replayer.close(continuation);
     }
 
@@ -256,7 +263,10 @@ public final class ReplaySession {
         while (hasMemory
                 && submittedIndex < lastIndex
                 && log.countBytes(appliedIndex, submittedIndex) < group.getWindowBytes()) {
-            List<LogEntry> entries = reader.read(submittedIndex + 1, lastIndex, group.getWindowBytes());
+            long endIndex = reader.findReadEnd(submittedIndex + 1, lastIndex, group.getWindowBytes());
+            List<LogEntry> entries = entryShare.tryGrow(countExcessBytes(endIndex))
+                    ? reader.read(submittedIndex + 1, endIndex, group.getWindowBytes())
+                    : List.of();
             if (entries.isEmpty()) {
                 return;
             }
@@ -269,6 +279,10 @@ public final class ReplaySession {
                 replayer.submit(new Replayer.Work(items, submittedIndex, submittedState));
             }
         }
+    }
+
+    private long countExcessBytes(long endIndex) {
+        return log.countBytes(appliedIndex, endIndex) - group.getWindowBytes();
     }
 
     /** Moves past the next entry, unless it starts a large batch that must wait for memory. */
