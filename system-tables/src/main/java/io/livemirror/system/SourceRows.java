@@ -98,7 +98,8 @@ final class SourceRows {
         String error = findError(source, status, connector);
         return new VirtualRow()
                 .setValue("name", source.name())
-                .setValue("state", getState(source, status, error != null))
+                .setValue(
+                        "state", getState(source, status, error != null && !error.equals(SourceStatus.NO_LEADER_ERROR)))
                 .setValue("leader_node_id", status.leaderNodeId() == 0 ? null : status.leaderNodeId())
                 .setValue("saved_sequence", status.savedSequence())
                 .setValues(hasWatermark ? status.watermarkMicros() : null, "watermark", "watermark_micros")

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param savedLagMicros the part of {@code lagMicros} that remains once everything that is saved has been replayed
  * @param changeCount the number of changes that have been replayed since the source was created
  * @param hasSender whether a stream is open on the leader
- * @param error the latest rejection or replay failure that has not been resolved
+ * @param error the latest rejection, replay failure or obstacle to saving that has not been resolved
  */
 public record SourceStatus(
         int sourceId,
@@ -24,4 +24,8 @@ public record SourceStatus(
         long anomalyCount,
         boolean hasSender,
         boolean finished,
-        @Nullable String error) {}
+        @Nullable String error) {
+    /** The {@code error} of a source whose members have elected no leader for several seconds. */
+    public static final String NO_LEADER_ERROR =
+            "cannot save: the source has no leader, because too few of its nodes are up and reach each other";
+}

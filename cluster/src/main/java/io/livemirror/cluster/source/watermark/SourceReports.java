@@ -122,6 +122,7 @@ final class SourceReports {
         long savedWatermarkMicros = SourceWatermark.NO_WATERMARK;
         boolean hasSender = false;
         String error = null;
+        boolean hasLeaderlessMember = false;
         for (Map.Entry<Integer, ReplicaReport> entry : reports.entrySet()) {
             ReplicaReport report = entry.getValue();
             leaderNodeId = report.leaderNodeId() == entry.getKey() ? entry.getKey() : leaderNodeId;
@@ -130,7 +131,13 @@ final class SourceReports {
                 savedWatermarkMicros = Math.max(savedWatermarkMicros, report.savedWatermarkMicros());
             }
             hasSender |= report.hasSender();
-            error = error == null ? report.error() : error;
+            boolean lacksLeader = SourceStatus.NO_LEADER_ERROR.equals(report.error());
+            hasLeaderlessMember |= lacksLeader;
+            error = error == null && !lacksLeader ? report.error() : error;
+        }
+        // One member that is cut off from the others does not stop the source.
+        if (error == null && hasLeaderlessMember && leaderNodeId == 0) {
+            error = SourceStatus.NO_LEADER_ERROR;
         }
         if (highestServing == null) {
             return new SourceStatus(
