@@ -9,7 +9,9 @@ snapshot of its disk, and node 1 was late. The command did not refuse, and node 
 restarted member.
 
 **Fix.** If a member is absent and no reachable voter has been confirmed since its start, the absent one may have the only copy.
-The command refuses without `--lost-nodes`, and with it announces a possible loss.
+The command refuses without `--lost-nodes`, and with it announces a possible loss. A later test
+(`tools/repro/operator/second_recovery_discards_single_copy.py`) reached the same state without an old disk: the survivor had missed an
+earlier recovery, after which one voter saved alone. So the confirmed voter must also be in the placement.
 
 **Rejected.** Doubting every restarted member would also refuse the ordinary case of one lost node and one restarted one. A record of
 the saved sequence in the object store proves a disk current only if it is written before each acknowledgement, which would stop

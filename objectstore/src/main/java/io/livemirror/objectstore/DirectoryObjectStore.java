@@ -47,9 +47,11 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     public DirectoryObjectStore(Path root) throws IOException {
 
-        this.root = root.toAbsolutePath().normalize();
+        Path absoluteRoot = root.toAbsolutePath().normalize();
+        createDirectories(absoluteRoot.resolve(UPLOAD_DIRECTORY_NAME));
+        // A listing does not follow a symbolic link.
+        this.root = absoluteRoot.toRealPath();
         this.uploadDirectory = this.root.resolve(UPLOAD_DIRECTORY_NAME);
-        createDirectories(uploadDirectory);
         PrivateFiles.restrictAccess(this.root);
         deleteAbandonedUploads();
         diskSpace = DiskSpace.measureDirectory(this.root);

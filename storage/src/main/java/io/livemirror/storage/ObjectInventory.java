@@ -16,6 +16,9 @@ public interface ObjectInventory {
     /** Lists {@code garbage}, except what backups hold and a checkpoint for each of {@code pinnedTimestamps}. */
     DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException;
 
+    /** Lists all objects of a dropped source, except what backups hold. */
+    DeletionCandidates listUnheldObjects() throws IOException;
+
     /** Deletes objects that every node has released, the manifests first. */
     void deleteObjects(Collection<ObjectName> names) throws IOException;
 

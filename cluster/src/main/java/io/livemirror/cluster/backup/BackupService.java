@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -47,6 +48,10 @@ public final class BackupService implements AutoCloseable {
     private static final class Backup {
         final CutSelection selection;
         volatile @Nullable Set<String> keys;
+        /** The nodes that answered the last poll, if it found every leader. Each other node would delay a poll by 3 s. */
+        @Nullable
+        Set<Integer> responsiveNodeIds;
+
         volatile long requestNanos = System.nanoTime();
 
         Backup(CutSelection selection) {
@@ -81,12 +86,19 @@ public final class BackupService implements AutoCloseable {
 
     /** Starts the backup {@code backupId}, or continues to choose its cut. */
     public synchronized BackupProgress pollCut(UUID backupId) throws IOException {
-        backups.computeIfAbsent(backupId, _ -> new Backup(new CutSelection(backupId, storage, holds)));
+        backups.computeIfAbsent(
+                backupId, _ -> new Backup(new CutSelection(backupId, storage::describeCheckpoint, holds)));
         Backup backup = renewBackup(backupId);
-        Map<Integer, CheckpointReport> reports = queryLeaders(true);
+        Map<Integer, CheckpointReports> responses = queries.callNodes(
+                Objects.requireNonNullElse(
+                        backup.responsiveNodeIds, catalogs.getCatalog().nodes().keySet()),
+                new CheckpointQuery(true));
+        Map<Integer, CheckpointReport> reports = selectReports(responses);
         // Read after the reports, so that it is at least as new as the catalog of every checkpoint.
         Catalog catalog = catalogs.refresh();
-        String obstacle = backup.selection.addReports(catalog, reports);
+        backup.responsiveNodeIds =
+                reports.keySet().containsAll(catalog.sources().keySet()) ? responses.keySet() : null;
+        String obstacle = backup.selection.addReports(catalog, reports, sourceId -> queryLeader(responses, sourceId));
         if (obstacle != null) {
             return new BackupProgress(null, obstacle);
         }
@@ -100,7 +112,7 @@ public final class BackupService implements AutoCloseable {
             return new BackupProgress(null, "the sources keep changing");
         }
         backup.keys = Set.copyOf(manifest.listKeys());
-        queryLeaders(false);
+        queries.callNodes(responses.keySet(), new CheckpointQuery(false));
         return new BackupProgress(manifest, "");
     }
 
@@ -136,16 +148,25 @@ public final class BackupService implements AutoCloseable {
         return backup;
     }
 
-    private Map<Integer, CheckpointReport> queryLeaders(boolean holdsHorizon) throws IOException {
-        return queries
-                .callNodes(catalogs.getCatalog().nodes().keySet(), new CheckpointQuery(holdsHorizon))
-                .values()
-                .stream()
+    /** Asks only the nodes that led {@code sourceId} in {@code responses}. */
+    private @Nullable CheckpointReport queryLeader(Map<Integer, CheckpointReports> responses, int sourceId)
+            throws IOException {
+        List<Integer> leaderIds = responses.entrySet().stream()
+                .filter(entry -> entry.getValue().reports().stream().anyMatch(report -> report.sourceId() == sourceId))
+                .map(Map.Entry::getKey)
+                .toList();
+        return selectReports(queries.callNodes(leaderIds, new CheckpointQuery(true)))
+                .get(sourceId);
+    }
+
+    private static Map<Integer, CheckpointReport> selectReports(Map<Integer, CheckpointReports> responses) {
+        return responses.values().stream()
                 .flatMap(response -> response.reports().stream())
                 .collect(Collectors.toMap(
                         CheckpointReport::sourceId,
                         report -> report,
-                        BinaryOperator.maxBy(Comparator.comparingLong(CheckpointReport::savedWatermarkMicros))));
+                        BinaryOperator.maxBy(Comparator.comparingLong(CheckpointReport::savedWatermarkMicros)
+                                .thenComparingLong(CheckpointReport::savedSequence))));
     }
 
     private Map<String, byte[]> readSmallObjects() throws IOException {

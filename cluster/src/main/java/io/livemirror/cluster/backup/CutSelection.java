@@ -2,13 +2,13 @@ package io.livemirror.cluster.backup;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.storage.CheckpointContents;
-import io.livemirror.storage.StorageEngine;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
@@ -22,43 +22,72 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses and holds one checkpoint of each source. Each has everything that was saved when the backup began. A checkpoint
+ * Chooses and holds one checkpoint of each source. Each has everything that was saved when the backup began, and
+ * before any DDL in the backup's catalog that changed or dropped a definition. A checkpoint
  * answers queries between its horizon and its watermark, and the chosen ones have such a timestamp in common.
  */
 final class CutSelection {
-    /** A hold is confirmed if its checkpoint was still the newest after it was written, so no deletion has missed it. */
-    private record HeldCheckpoint(SourceSnapshot snapshot, CheckpointContents contents, boolean confirmed) {}
+    interface CheckpointReader {
+        CheckpointContents describeCheckpoint(int sourceId, String checkpointName) throws IOException;
+    }
+
+    /** Asks a source's leader again. */
+    interface LeaderQuery {
+        @Nullable
+        CheckpointReport queryLeader(int sourceId) throws IOException;
+    }
+
+    private record HeldCheckpoint(SourceSnapshot snapshot, CheckpointContents contents) {}
 
     private static final CheckpointContents NO_CONTENTS = new CheckpointContents(Long.MIN_VALUE, List.of());
+    private static final int MAX_HOLD_ATTEMPT_COUNT = 4;
 
     private final UUID backupId;
-    private final StorageEngine storage;
+    private final CheckpointReader storage;
     private final CheckpointHolds holds;
     private final Map<Integer, CheckpointReport> firstReports = new HashMap<>();
     private final SortedMap<Integer, HeldCheckpoint> heldCheckpoints = new TreeMap<>();
+    private @Nullable Catalog previousCatalog;
+    /** Each checkpoint must follow this version in its log. Later versions have only added definitions. */
+    private long requiredCatalogVersion;
 
-    CutSelection(UUID backupId, StorageEngine storage, CheckpointHolds holds) {
+    CutSelection(UUID backupId, CheckpointReader storage, CheckpointHolds holds) {
         this.backupId = backupId;
         this.storage = storage;
         this.holds = holds;
     }
 
-    /** Adds the leaders' reports, by source id. Returns what the cut still waits for, or null if it is complete. */
+    /**
+     * Adds the leaders' reports, by source id, which were made before {@code catalog} was read. Returns what the cut still
+     * waits for, or null if it is complete.
+     */
     @Nullable
-    String addReports(Catalog catalog, Map<Integer, CheckpointReport> reports) throws IOException {
+    String addReports(Catalog catalog, Map<Integer, CheckpointReport> reports, LeaderQuery leaders) throws IOException {
         heldCheckpoints.keySet().retainAll(catalog.sources().keySet());
-        long horizonMicros = listVisibleCheckpoints(catalog)
-                .mapToLong(held -> held.contents().horizon())
-                .max()
-                .orElse(Long.MIN_VALUE);
         String obstacle = null;
+        if (previousCatalog == null || !keepsDefinitions(previousCatalog, catalog)) {
+            requiredCatalogVersion = catalog.definitionVersion();
+            obstacle = "the definitions keep changing";
+        }
+        previousCatalog = catalog;
+        long horizonMicros = computeHorizonMicros(catalog);
         for (SourceDefinition source : catalog.sources().values()) {
             CheckpointReport report = reports.get(source.id());
             if (report == null) {
                 return "source \"%s\" has no leader with a quorum".formatted(source.name());
             }
-            if (!advanceSource(source, report, horizonMicros)) {
-                obstacle = "source \"%s\" has not written a checkpoint".formatted(source.name());
+            firstReports.putIfAbsent(source.id(), report);
+            advanceSource(catalog, source, report, horizonMicros, leaders);
+        }
+        horizonMicros = computeHorizonMicros(catalog);
+        for (SourceDefinition source : catalog.sources().values()) {
+            CheckpointReport report = Objects.requireNonNull(reports.get(source.id()));
+            HeldCheckpoint held = heldCheckpoints.get(source.id());
+            if (held == null || !isUsable(held.snapshot().state(), catalog, source, report, horizonMicros)) {
+                SourceState newest =
+                        SourceEntryCodec.decodeSnapshot(report.snapshot()).state();
+                return "source \"%s\" has not written a checkpoint%s"
+                        .formatted(source.name(), hasDefinitions(newest, catalog, report) ? "" : " since the last DDL");
             }
         }
         return obstacle;
@@ -82,29 +111,82 @@ final class CutSelection {
                 .orElse(Long.MIN_VALUE);
     }
 
-    /** Returns whether the source has a confirmed hold of a checkpoint that is recent enough. */
-    private boolean advanceSource(SourceDefinition source, CheckpointReport report, long horizonMicros)
+    private long computeHorizonMicros(Catalog catalog) {
+        return listVisibleCheckpoints(catalog)
+                .mapToLong(held -> held.contents().horizon())
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    /** Holds the source's newest checkpoint, if that is usable and the held one is not. */
+    private void advanceSource(
+            Catalog catalog, SourceDefinition source, CheckpointReport report, long horizonMicros, LeaderQuery leaders)
             throws IOException {
         SourceSnapshot newest = SourceEntryCodec.decodeSnapshot(report.snapshot());
         HeldCheckpoint held = heldCheckpoints.get(source.id());
         if (held != null && Objects.equals(held.snapshot().checkpointName(), newest.checkpointName())) {
-            held = new HeldCheckpoint(newest, held.contents(), true);
-            heldCheckpoints.put(source.id(), held);
+            // Heartbeats advance a checkpoint's state.
+            heldCheckpoints.put(source.id(), new HeldCheckpoint(newest, held.contents()));
+            return;
         }
-        if (held != null
-                && held.confirmed()
-                && isRecentEnough(held.snapshot().state(), source, report, horizonMicros)) {
-            return true;
+        if (held != null && isUsable(held.snapshot().state(), catalog, source, report, horizonMicros)) {
+            return;
         }
-        if (isRecentEnough(newest.state(), source, report, horizonMicros)) {
-            holdCheckpoint(source.id(), newest);
+        for (int attempt = 0;
+                attempt < MAX_HOLD_ATTEMPT_COUNT && isUsable(newest.state(), catalog, source, report, horizonMicros);
+                attempt++) {
+            heldCheckpoints.remove(source.id());
+            CheckpointContents contents = writeHold(source.id(), newest.checkpointName());
+            CheckpointReport later = leaders.queryLeader(source.id());
+            if (later == null) {
+                return;
+            }
+            // If the checkpoint is still the newest after its hold was written, no deletion has missed the hold.
+            SourceSnapshot confirmed = SourceEntryCodec.decodeSnapshot(later.snapshot());
+            if (contents != null && Objects.equals(confirmed.checkpointName(), newest.checkpointName())) {
+                heldCheckpoints.put(source.id(), new HeldCheckpoint(newest, contents));
+                return;
+            }
+            newest = confirmed;
         }
-        return false;
+    }
+
+    private boolean isUsable(
+            SourceState cut, Catalog catalog, SourceDefinition source, CheckpointReport report, long horizonMicros) {
+        return hasDefinitions(cut, catalog, report) && isRecentEnough(cut, source, report, horizonMicros);
+    }
+
+    /** Returns whether {@code catalog} means the same for the rows of {@code cut}, and for the transactions that follow it. */
+    private boolean hasDefinitions(SourceState cut, Catalog catalog, CheckpointReport report) {
+        if (cut.catalogVersion() > catalog.version()) {
+            return false;
+        }
+        boolean isEmpty = report.savedSequence() == 0 && report.savedWatermarkMicros() == SourceWatermark.NO_WATERMARK;
+        return isEmpty
+                || (cut.catalogVersion() >= requiredCatalogVersion
+                        && cut.tableVersions().entrySet().stream().allMatch(entry -> {
+                            TableDefinition table = catalog.tables().get(entry.getKey());
+                            return table != null && table.schema().version() == entry.getValue();
+                        }));
+    }
+
+    /** Returns whether {@code newer} has every table, view and source of {@code older} unchanged. */
+    private static boolean keepsDefinitions(Catalog older, Catalog newer) {
+        return newer.tables().entrySet().containsAll(older.tables().entrySet())
+                && newer.views().entrySet().containsAll(older.views().entrySet())
+                && older.tables().keySet().stream()
+                        .allMatch(tableId -> older.bindings()
+                                .getOrigin(tableId)
+                                .equals(newer.bindings().getOrigin(tableId)))
+                && older.sources().values().stream().allMatch(source -> {
+                    SourceDefinition current = newer.sources().get(source.id());
+                    return current != null && source.equals(current.withPlacement(source.placement()));
+                });
     }
 
     private boolean isRecentEnough(
             SourceState cut, SourceDefinition source, CheckpointReport report, long horizonMicros) {
-        CheckpointReport first = firstReports.computeIfAbsent(source.id(), _ -> report);
+        CheckpointReport first = Objects.requireNonNull(firstReports.get(source.id()));
         if (source.finished()) {
             return report.finished()
                     && cut.progress().sequence() == report.savedSequence()
@@ -117,15 +199,15 @@ final class CutSelection {
                         >= Math.max(first.savedWatermarkMicros(), isInSnapshots ? horizonMicros : Long.MIN_VALUE);
     }
 
-    private void holdCheckpoint(int sourceId, SourceSnapshot snapshot) throws IOException {
-        String name = snapshot.checkpointName();
+    /** Returns null if a later checkpoint has replaced {@code checkpointName}. */
+    private @Nullable CheckpointContents writeHold(int sourceId, @Nullable String checkpointName) throws IOException {
         try {
-            CheckpointContents contents = name == null ? NO_CONTENTS : storage.describeCheckpoint(sourceId, name);
+            CheckpointContents contents =
+                    checkpointName == null ? NO_CONTENTS : storage.describeCheckpoint(sourceId, checkpointName);
             holds.writeHold(backupId, sourceId, contents.keys());
-            heldCheckpoints.put(sourceId, new HeldCheckpoint(snapshot, contents, false));
-        } catch (NoSuchFileException e) {
-            // A later checkpoint has replaced it, and the next report names that.
-            heldCheckpoints.remove(sourceId);
+            return contents;
+        } catch (NoSuchFileException _) {
+            return null;
         }
     }
 

@@ -216,7 +216,12 @@ record RecoveryPlan(
                 // This log is an incomplete copy after an earlier recovery, so it does not show the current voters.
                 || GroupRecovery.computeEpoch(longest.lastTerm()) < longest.epoch()
                 || unknownCount >= Math.min(2, longest.voterIds().size())
-                || (unknownCount > 0 && reports.stream().noneMatch(MemberReport::isConfirmedVoter));
+                || (unknownCount > 0 && reports.stream().noneMatch(this::hasFollowedGroup));
+    }
+
+    /** A member outside the placement may have missed an earlier recovery, after which one voter saved alone. */
+    private boolean hasFollowedGroup(MemberReport report) {
+        return report.isConfirmedVoter() && source.placement().logNodeIds().contains(report.nodeId());
     }
 
     private SortedSet<Integer> listMemberIds() {

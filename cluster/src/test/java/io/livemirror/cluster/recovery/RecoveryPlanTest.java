@@ -32,6 +32,15 @@ class RecoveryPlanTest {
     }
 
     @Test
+    void memberThatAnEarlierRecoveryLeftOutMayLackSavedTransactions() {
+        RecoveryPlan plan = createPlan(0);
+        SourceDefinition recovered = plan.source().withPlacement(new Placement(NODE_IDS, List.of(1), List.of(1), 1));
+
+        assertThat(new RecoveryPlan(recovered, plan.reports(), Set.of(2), null).listNeededNodeIds())
+                .containsExactly(1);
+    }
+
+    @Test
     void reportPassesBetweenNodesAndHasNoNewFieldBelowFeatureLevel2() throws IOException {
         ObjectMapper json = new ObjectMapper();
         MemberReport report = createPlan(0).reports().getFirst();

@@ -3,7 +3,6 @@ package io.livemirror.server.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.cluster.backup.BackupManifest;
-import io.livemirror.cluster.backup.BackupService;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogStore;
@@ -26,21 +25,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the object store of an independent cluster from a backup. The catalog is written last. */
 public record BackupRestorer(BackupStore backups, ObjectStore target) {
+    private static final String MARKER_PREFIX = "restored/from-";
+
     /** Restores the backup {@code requestedName}, or the newest if that is null. Returns a summary for the operator. */
     public String restoreBackup(@Nullable String requestedName)
             throws IOException, InterruptedException, ExecutionException {
         String name = chooseBackup(requestedName);
-        BackupManifest manifest = backups.readManifest(name);
+        StoredBackup backup = backups.readManifest(name);
+        BackupManifest manifest = backup.manifest();
         Catalog catalog = createIndependentCatalog(CatalogStore.decodeCatalog(manifest.catalog(), name));
         Set<String> presentKeys = claimTarget(name);
-        String prefix = BackupStore.formatObjectPrefix(manifest);
-        long byteCount = new ObjectCopier(
-                        (key, offset) -> backups.store().getRange(prefix + key, offset, BackupService.CHUNK_BYTES),
-                        target,
-                        "")
-                .copyObjects(manifest.listKeys().stream()
-                        .filter(key -> !presentKeys.contains(key))
-                        .toList());
+        List<String> missingKeys = manifest.listKeys().stream()
+                .filter(key -> !presentKeys.contains(key))
+                .toList();
+        long byteCount = ObjectCopier.runInParallel(missingKeys, key -> copyObject(backup, key)).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
         for (Map.Entry<String, byte[]> object : manifest.smallObjects().entrySet()) {
             target.put(object.getKey(), MemorySegment.ofArray(object.getValue()));
         }
@@ -53,7 +53,11 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
                             Objects.requireNonNull(catalog.sources().get(cut.sourceId())), cut));
         }
         CatalogStore catalogs = new CatalogStore(target);
-        catalogs.create(catalog);
+        if (catalogs.findNewestVersion() > 0 || !catalogs.create(catalog)) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_IN_USE,
+                    "a node or another restore has created a catalog in --to meanwhile; stop it, empty --to and run the command again");
+        }
         catalogs.writeTombstone(catalog.version() - 1);
         return summary.toString();
     }
@@ -72,16 +76,44 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         return requestedName == null ? names.getLast() : requestedName;
     }
 
-    /** Accepts an empty target, or an interrupted restore of the same backup, and returns its keys. */
+    private long copyObject(StoredBackup backup, String key) throws IOException, InterruptedException {
+        return ObjectCopier.readObject(backups::readChunk, backup.getStoredKey(key), content -> {
+            backup.checkObject(key, content);
+            ObjectCopier.writeObject(target, key, content);
+            return content.byteSize();
+        });
+    }
+
+    /** Accepts an empty target or an interrupted restore, and returns the keys that it has of backup {@code name}. */
     private Set<String> claimTarget(String name) throws IOException {
-        String markerKey = "restored/from-" + name;
-        Set<String> keys = Set.copyOf(target.list(""));
-        if (!keys.isEmpty() && (!keys.contains(markerKey) || new CatalogStore(target).findNewestVersion() > 0)) {
+        String markerKey = MARKER_PREFIX + name;
+        List<String> keys = target.list("");
+        List<String> markerKeys =
+                keys.stream().filter(key -> key.startsWith(MARKER_PREFIX)).toList();
+        // The owner shows that a cluster has run here, even if its catalog is lost.
+        if (!keys.isEmpty()
+                && (markerKeys.isEmpty()
+                        || keys.stream().anyMatch(key -> key.startsWith(CatalogStore.OWNER_PREFIX))
+                        || new CatalogStore(target).findNewestVersion() > 0)) {
             throw new LivemirrorException(
                     SqlState.OBJECT_IN_USE, "--to is not empty, and a restore overwrites nothing");
         }
+        if (markerKeys.equals(List.of(markerKey))) {
+            return Set.copyOf(keys);
+        }
+        // Another backup's objects can have the same names. Its marker goes last, in case this is interrupted too.
+        for (String key : keys) {
+            if (!markerKeys.contains(key) && key.matches("(sources|restored|postgres|secrets)/.*")) {
+                target.delete(key);
+            }
+        }
         target.put(markerKey, MemorySegment.ofArray(name.getBytes(UTF_8)));
-        return keys;
+        for (String key : markerKeys) {
+            if (!key.equals(markerKey)) {
+                target.delete(key);
+            }
+        }
+        return Set.of();
     }
 
     /** Its versions continue the original's, which the checkpoints refer to. */

@@ -1,29 +1,45 @@
 package io.livemirror.server.backup;
 
-import io.livemirror.cluster.backup.BackupManifest;
+import io.livemirror.cluster.backup.BackupService;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The backups in a directory or an S3 prefix. {@code backups/NAME} is a manifest, which is written after its objects.
- * Backups share the objects under {@code objects/INCARNATION_ID/}, because an incarnation never reuses a key.
+ * Backups share the objects under {@code objects/} that they have found to be equal.
+ *
+ * <p>Commands need no lock. A deletion stores its keys as {@code deletions/NAME} and then reads the manifests. A backup stores
+ * its manifest and then reads the deletions. So at least one of them sees the other, and gives way.
  */
 public record BackupStore(ObjectStore store) {
     private static final String MANIFEST_PREFIX = "backups/";
+    private static final String DELETION_PREFIX = "deletions/";
+    /** A deletion that began this long ago was interrupted. */
+    private static final Duration DELETION_TIMEOUT = Duration.ofDays(7);
+
     private static final DateTimeFormatter NAME_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
     private static final Pattern NAME_PATTERN = Pattern.compile("\\d{8}T\\d{6}\\.\\d{3}Z");
 
-    /** Returns the names of the complete backups, oldest first. */
+    private record Deletion(Set<String> storedKeys) {}
+
+    /** Returns the names of the complete backups, in the order in which they began. */
     public List<String> listNames() throws IOException {
         return store.list(MANIFEST_PREFIX).stream()
                 .map(key -> key.substring(MANIFEST_PREFIX.length()))
@@ -34,47 +50,104 @@ public record BackupStore(ObjectStore store) {
     /** Deletes all but the newest {@code keptCount} backups, with the objects that only they use. */
     public void deleteOldBackups(int keptCount) throws IOException {
         List<String> names = listNames();
-        int oldCount = Math.max(0, names.size() - keptCount);
-        Set<String> unusedKeys = listObjectKeys(names.subList(0, oldCount));
-        unusedKeys.removeAll(listObjectKeys(names.subList(oldCount, names.size())));
-        for (String name : names.subList(0, oldCount)) {
-            store.delete(MANIFEST_PREFIX + name);
+        List<String> oldNames = names.subList(0, Math.max(0, names.size() - keptCount));
+        // This also completes the deletions that were interrupted.
+        Set<String> unusedKeys = listPendingDeletions();
+        for (String name : oldNames) {
+            try {
+                unusedKeys.addAll(listStoredKeys(List.of(name)));
+            } catch (UnreadableFileException e) {
+                LoggerFactory.getLogger(BackupStore.class)
+                        .warn("The objects that only backup {} used are not deleted: {}", name, e.getMessage());
+            }
         }
+        unusedKeys.removeAll(listStoredKeys(names.subList(oldNames.size(), names.size())));
+        String deletionKey = DELETION_PREFIX + NAME_FORMAT.format(Instant.now()) + "-" + UUID.randomUUID();
+        store.put(deletionKey, MemorySegment.ofArray(ObjectEnvelope.encodeJson(new Deletion(unusedKeys))));
+        for (String name : oldNames) {
+            deleteManifest(name);
+        }
+        unusedKeys.removeAll(listStoredKeys(listNames()));
         for (String key : unusedKeys) {
             store.delete(key);
         }
+        String oldestKey = DELETION_PREFIX + NAME_FORMAT.format(Instant.now().minus(DELETION_TIMEOUT));
+        for (String key : store.list(DELETION_PREFIX)) {
+            if (key.equals(deletionKey) || key.compareTo(oldestKey) < 0) {
+                store.delete(key);
+            }
+        }
     }
 
-    BackupManifest readManifest(String name) throws IOException {
-        return ObjectEnvelope.decodeJson(
-                store.get(MANIFEST_PREFIX + name), BackupManifest.class, MANIFEST_PREFIX + name);
+    /** Returns the time that names a backup which begins at {@code now}. It follows all others also if a clock was ahead. */
+    Instant chooseStartTime(Instant now) throws IOException {
+        List<String> names = listNames();
+        Instant earliest = names.isEmpty()
+                ? now
+                : NAME_FORMAT.parse(names.getLast(), Instant::from).plusMillis(1);
+        return earliest.isAfter(now) ? earliest : now;
     }
 
-    /** Completes a backup, and returns its name. */
-    String writeManifest(BackupManifest manifest) throws IOException {
-        String name = NAME_FORMAT.format(Instant.now());
-        store.put(MANIFEST_PREFIX + name, MemorySegment.ofArray(ObjectEnvelope.encodeJson(manifest)));
-        return name;
+    StoredBackup readManifest(String name) throws IOException {
+        return StoredBackup.decodeBackup(store.get(MANIFEST_PREFIX + name), MANIFEST_PREFIX + name);
     }
 
-    /** Returns the keys, as they are in the cluster, of the objects of {@code manifest} that this store lacks. */
-    List<String> listMissingKeys(BackupManifest manifest) throws IOException {
-        String prefix = formatObjectPrefix(manifest);
-        Set<String> storedKeys = Set.copyOf(store.list(prefix));
-        return manifest.listKeys().stream()
-                .filter(key -> !storedKeys.contains(prefix + key))
-                .toList();
+    /** Completes a backup, and returns its name. Returns null and stores nothing if a deletion takes one of its objects. */
+    @Nullable
+    String writeManifest(Instant startTime, StoredBackup backup) throws IOException {
+        if (!hasAllObjects(backup)) {
+            return null;
+        }
+        MemorySegment content = MemorySegment.ofArray(backup.encodeBackup());
+        Instant time = startTime;
+        while (!store.putIfAbsent(MANIFEST_PREFIX + NAME_FORMAT.format(time), content)) {
+            time = time.plusMillis(1);
+        }
+        String name = NAME_FORMAT.format(time);
+        if (hasAllObjects(backup)) {
+            return name;
+        }
+        deleteManifest(name);
+        return null;
     }
 
-    static String formatObjectPrefix(BackupManifest manifest) {
-        return "objects/" + manifest.incarnationId() + "/";
+    /** Returns the stored keys that a running or interrupted deletion may remove at any time. */
+    Set<String> listPendingDeletions() throws IOException {
+        Set<String> keys = new HashSet<>();
+        for (String key : store.list(DELETION_PREFIX)) {
+            try {
+                keys.addAll(ObjectEnvelope.decodeJson(store.get(key), Deletion.class, key)
+                        .storedKeys());
+            } catch (NoSuchFileException _) {
+                // The deletion has ended since the listing.
+            }
+        }
+        return keys;
     }
 
-    private Set<String> listObjectKeys(List<String> names) throws IOException {
+    byte[] readChunk(String storedKey, long offset) throws IOException {
+        return store.getRange(storedKey, offset, BackupService.CHUNK_BYTES);
+    }
+
+    private boolean hasAllObjects(StoredBackup backup) throws IOException {
+        List<String> keys = backup.listStoredKeys();
+        return Collections.disjoint(listPendingDeletions(), keys)
+                && Set.copyOf(store.list(StoredBackup.formatPrefix(backup.manifest())))
+                        .containsAll(keys);
+    }
+
+    private void deleteManifest(String name) throws IOException {
+        store.delete(MANIFEST_PREFIX + name);
+    }
+
+    private Set<String> listStoredKeys(List<String> names) throws IOException {
         Set<String> keys = new HashSet<>();
         for (String name : names) {
-            BackupManifest manifest = readManifest(name);
-            manifest.listKeys().forEach(key -> keys.add(formatObjectPrefix(manifest) + key));
+            try {
+                keys.addAll(readManifest(name).listStoredKeys());
+            } catch (NoSuchFileException _) {
+                // Another command has deleted the backup since the listing.
+            }
         }
         return keys;
     }

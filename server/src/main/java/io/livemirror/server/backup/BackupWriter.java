@@ -8,7 +8,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.server.http.AdministrationClient;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
+import java.time.Instant;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -34,25 +34,14 @@ public final class BackupWriter {
                     "--to is the object store of a cluster; choose another directory or prefix");
         }
         try {
-            BackupManifest manifest = waitForCut(cutTimeout);
-            List<String> missingKeys = backups.listMissingKeys(manifest);
-            long byteCount = new ObjectCopier(
+            // A backup has everything that was saved before it began, so that time orders overlapping ones.
+            Instant startTime = backups.chooseStartTime(Instant.now());
+            return new BackupUpload(
+                            backups,
+                            waitForCut(cutTimeout),
                             (key, offset) -> node.sendAction(
-                                    "backup-read", Map.of("backup_id", backupId, "key", key, "offset", offset)),
-                            backups.store(),
-                            BackupStore.formatObjectPrefix(manifest))
-                    .copyObjects(missingKeys);
-            if (!backups.listMissingKeys(manifest).isEmpty()) {
-                throw new IOException(
-                        "another program deleted objects from --to during the backup; run the command again");
-            }
-            return "Backup %s has %s. Copied %d of its %d objects (%,d bytes)."
-                    .formatted(
-                            backups.writeManifest(manifest),
-                            manifest.describeCut(),
-                            missingKeys.size(),
-                            manifest.listKeys().size(),
-                            byteCount);
+                                    "backup-read", Map.of("backup_id", backupId, "key", key, "offset", offset)))
+                    .uploadBackup(startTime);
         } finally {
             endBackup();
         }

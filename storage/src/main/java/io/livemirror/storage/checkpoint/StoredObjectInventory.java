@@ -32,6 +32,12 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
     }
 
     @Override
+    public DeletionCandidates listUnheldObjects() throws IOException {
+        List<ObjectName> names = new ArrayList<>(objects.listObjects());
+        return new DeletionCandidates(names, names.removeAll(objects.listHeldObjects()));
+    }
+
+    @Override
     public DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException {
         List<ObjectName> names = new ArrayList<>(objects.listObjects());
         Set<ObjectName> storedNames = Set.copyOf(names);

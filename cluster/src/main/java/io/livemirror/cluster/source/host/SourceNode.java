@@ -80,6 +80,7 @@ public final class SourceNode implements IngestService, ServingStores {
 
     private Catalog catalog;
     private long heldHorizonMicros;
+    private long holdStartMicros;
     private long horizonReleaseMicros = Long.MIN_VALUE;
     private boolean closed;
     private @Nullable Exception replayFailure;
@@ -288,7 +289,13 @@ public final class SourceNode implements IngestService, ServingStores {
     /** Stops the replicas' horizons for {@code duration}, so that their next checkpoints share a snapshot timestamp. */
     public void holdHorizon(Duration duration) {
         heldHorizonMicros = getHorizonMicros();
+        holdStartMicros = clock.getMicros() < horizonReleaseMicros ? holdStartMicros : clock.getMicros();
         horizonReleaseMicros = clock.getMicros() + TimeUnit.MICROSECONDS.convert(duration);
+    }
+
+    /** Returns for how long backups have held the horizon without interruption, or 0. */
+    long getHoldDurationMicros() {
+        return clock.getMicros() < horizonReleaseMicros ? clock.getMicros() - holdStartMicros : 0;
     }
 
     long getHorizonMicros() {

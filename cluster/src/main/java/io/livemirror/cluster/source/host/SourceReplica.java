@@ -159,6 +159,7 @@ final class SourceReplica {
         SourceState savedState = committed.getState();
         long backlogBytes = 0;
         if (session != null) {
+            session.setBackupWait(node.getHoldDurationMicros());
             session.advanceReplay(control, computeHorizon(session.findStore()));
             publishStore(session.findCurrentStore());
             backlogBytes = session.getBacklogBytes();

@@ -113,8 +113,7 @@ final class ObjectCollector {
 
     private ObjectInventory.DeletionCandidates listDroppedObjects() throws IOException {
         context.environment().storage().getDroppedSources().addSource(sourceId);
-        return new ObjectInventory.DeletionCandidates(
-                context.getInventory(sourceId).listObjects(), false);
+        return context.getInventory(sourceId).listUnheldObjects();
     }
 
     private void requestRelease(ObjectInventory.DeletionCandidates candidates) {

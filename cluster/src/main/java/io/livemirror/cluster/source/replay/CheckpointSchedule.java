@@ -22,6 +22,11 @@ final class CheckpointSchedule {
     private final CommittedLog committed;
     private final RaftGroup group;
     private final long intervalMicros;
+    private long backupWaitMicros;
+    private long catalogVersion;
+    /** The commit index when {@link #catalogVersion} was first seen. */
+    private long definitionIndex;
+
     private long checkpointCount;
     private long previousMicros;
     private long earliestMicros;
@@ -44,7 +49,15 @@ final class CheckpointSchedule {
         maxStoppedLogBytes = (long) (STOPPED_HORIZON_LOG_BYTES * (1 + 2.0 * phaseMicros / intervalMicros));
     }
 
+    void setBackupWait(long waitMicros) {
+        backupWaitMicros = waitMicros;
+    }
+
     boolean isDue(long horizonMicros) {
+        if (catalogVersion != committed.getState().catalogVersion()) {
+            catalogVersion = committed.getState().catalogVersion();
+            definitionIndex = group.getCommitIndex();
+        }
         long nowMicros = environment.clock().getMicros();
         if (horizonMicros != lastHorizonMicros) {
             lastHorizonMicros = horizonMicros;
@@ -63,7 +76,14 @@ final class CheckpointSchedule {
                 && (ageMicros >= intervalMicros
                         || Math.min(ageMicros, nowMicros - horizonChangeMicros) >= STOPPED_HORIZON_INTERVAL_MICROS
                         || hasLongHistory(nowMicros)
+                        || isBackupWaitingForDefinitions()
                         || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
+    }
+
+    /** A backup needs a checkpoint of every source after the last DDL, which frequent DDL and random phases would prevent. */
+    private boolean isBackupWaitingForDefinitions() {
+        return backupWaitMicros > STOPPED_HORIZON_INTERVAL_MICROS + STOPPED_HORIZON_INTERVAL_MICROS / 2
+                && committed.getCheckpointCutIndex() < definitionIndex;
     }
 
     private boolean hasLongHistory(long nowMicros) {

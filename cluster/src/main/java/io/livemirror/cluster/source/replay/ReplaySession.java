@@ -129,6 +129,11 @@ public final class ReplaySession {
         }
     }
 
+    /** Sets for how long a backup has been waiting for checkpoints, or 0. */
+    public void setBackupWait(long waitMicros) {
+        schedule.setBackupWait(waitMicros);
+    }
+
     /** Replay starts at a low priority. While {@code isLive}, because queries or a sender wait for it, it has a normal one. */
     public void setLive(boolean isLive) {
         replayer.setLive(isLive);

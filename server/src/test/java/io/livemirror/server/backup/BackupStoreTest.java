@@ -1,0 +1,217 @@
+package io.livemirror.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.cluster.backup.BackupManifest;
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceSnapshot;
+import io.livemirror.core.file.ObjectEnvelope;
+import io.livemirror.objectstore.DirectoryObjectStore;
+import io.livemirror.objectstore.MemoryObjectStore;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.protocol.transport.FeatureRange;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups and restores of a cluster whose one source has one object. */
+class BackupStoreTest {
+    private static final Instant START_TIME = Instant.parse("2027-01-08T00:00:00Z");
+    private static final String KEY = "sources/2/1-1.checkpoint";
+
+    private record Content(String text) {}
+
+    private final MemoryObjectStore objects = new MemoryObjectStore();
+    private final BackupStore backups = new BackupStore(objects);
+
+    @Test
+    void slowBackupIsOlderThanOneThatBeganLater() throws Exception {
+        Instant slowStartTime = backups.chooseStartTime(START_TIME);
+        writeBackup(backups, START_TIME.plusSeconds(1), "later");
+        writeBackup(backups, slowStartTime, "first");
+
+        backups.deleteOldBackups(1);
+
+        assertThat(restoreBackup(null)).isEqualTo("later");
+        assertThat(objects.list("objects/")).hasSize(1);
+    }
+
+    @Test
+    void backupIsTheNewestAfterTheClockWasSetBack() throws Exception {
+        writeBackup(backups, START_TIME, "first");
+        writeBackup(backups, backups.chooseStartTime(START_TIME.minusSeconds(3600)), "later");
+
+        assertThat(restoreBackup(null)).isEqualTo("later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void eachHistoryKeepsItsObjectOfTheSameNameAndSize(int featureLevel) throws Exception {
+        writeBackup(backups, START_TIME, "first", featureLevel);
+        assertThat(writeBackup(backups, START_TIME, "other", featureLevel)).contains("Copied 1 of");
+        assertThat(writeBackup(backups, START_TIME, "other", featureLevel)).contains("Copied 0 of");
+
+        assertThat(restoreBackup(null)).isEqualTo("other");
+        assertThat(restoreBackup(backups.listNames().getFirst())).isEqualTo("first");
+    }
+
+    @Test
+    void restoreRefusesAnObjectThatAnotherHistoryHasReplaced() throws Exception {
+        writeBackup(backups, START_TIME, "first");
+        objects.list("objects/").forEach(objects::delete);
+        writeBackup(backups, START_TIME, "other");
+
+        assertThatThrownBy(() -> restoreBackup(backups.listNames().getFirst())).hasMessageContaining("was replaced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 9_990})
+    void damagedObjectIsCopiedAgain(int offset) throws Exception {
+        String text = "x".repeat(10_000);
+        writeBackup(backups, START_TIME, text);
+        String storedKey = objects.list("objects/").getFirst();
+        byte[] content = objects.get(storedKey);
+        content[offset] ^= 1;
+        objects.put(storedKey, MemorySegment.ofArray(content));
+
+        writeBackup(backups, START_TIME, text);
+        backups.deleteOldBackups(1);
+
+        assertThat(restoreBackup(null)).isEqualTo(text);
+        assertThat(objects.list("objects/")).hasSize(1);
+    }
+
+    /** The whole of one command runs before each request of the other in turn. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupSurvivesAConcurrentDeletionOfTheObjectThatItReuses(boolean interruptsDeletion) throws Exception {
+        AtomicInteger remainingCount = new AtomicInteger();
+        for (int requestCount = 1; remainingCount.get() <= 0; requestCount++) {
+            objects.list("").forEach(objects::delete);
+            writeBackup(backups, START_TIME, "first");
+            writeBackup(backups, START_TIME.plusSeconds(1), "other");
+            remainingCount.set(requestCount);
+            BackupStore interrupted = new BackupStore(interceptRequests(objects, () -> {
+                if (remainingCount.decrementAndGet() == 0) {
+                    runCommand(backups, !interruptsDeletion);
+                }
+                return null;
+            }));
+
+            runCommand(interrupted, interruptsDeletion);
+
+            assertThat(restoreBackup(null))
+                    .isEqualTo(interruptsDeletion && remainingCount.get() > 0 ? "other" : "first");
+        }
+    }
+
+    @Test
+    void damagedOldManifestDoesNotStopDeletions() throws Exception {
+        writeBackup(backups, START_TIME, "first");
+        writeBackup(backups, START_TIME, "first");
+        objects.put(objects.list("backups/").getFirst(), MemorySegment.ofArray(new byte[100]));
+
+        backups.deleteOldBackups(1);
+
+        assertThat(backups.listNames()).hasSize(1);
+        assertThat(restoreBackup(null)).isEqualTo("first");
+    }
+
+    @Test
+    void interruptedRestoreIsRepeatedWithANewerBackup() throws Exception {
+        writeBackup(backups, START_TIME, "first");
+        MemoryObjectStore target = new MemoryObjectStore();
+        ObjectStore failingTarget = interceptRequests(target, () -> {
+            if (!target.list(KEY).isEmpty()) {
+                throw new IOException("the test interrupts the restore");
+            }
+            return null;
+        });
+        assertThatThrownBy(() -> new BackupRestorer(backups, failingTarget).restoreBackup(null))
+                .hasMessageContaining("interrupts");
+        writeBackup(backups, START_TIME, "later");
+
+        new BackupRestorer(backups, target).restoreBackup(null);
+
+        assertThat(readText(target)).isEqualTo("later");
+        assertThatThrownBy(() -> new BackupRestorer(backups, target).restoreBackup(null))
+                .hasMessageContaining("is not empty");
+    }
+
+    @Test
+    void restoreAcceptsASymbolicLinkToAnEmptyDirectory(@TempDir Path directory) throws Exception {
+        writeBackup(backups, START_TIME, "first");
+        Path target = Files.createDirectory(directory.resolve("target"));
+        Path link = Files.createSymbolicLink(directory.resolve("link"), target);
+
+        new BackupRestorer(backups, new DirectoryObjectStore(link)).restoreBackup(null);
+
+        assertThat(readText(new DirectoryObjectStore(target))).isEqualTo("first");
+    }
+
+    private static void runCommand(BackupStore store, boolean isDeletion) throws Exception {
+        if (isDeletion) {
+            store.deleteOldBackups(1);
+        } else {
+            writeBackup(store, START_TIME.plusSeconds(2), "first");
+        }
+    }
+
+    private static String writeBackup(BackupStore store, Instant startTime, String text) throws Exception {
+        return writeBackup(store, startTime, text, 2);
+    }
+
+    private static String writeBackup(BackupStore store, Instant startTime, String text, int featureLevel)
+            throws Exception {
+        CatalogEditor editor = new CatalogEditor(Catalog.createInitial("cluster"));
+        editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "a", false));
+        editor.registerFeatures(1, new FeatureRange(featureLevel, featureLevel));
+        int sourceId = editor.createSource("shard", false, null).id();
+        BackupManifest.SourceCut cut = new BackupManifest.SourceCut(
+                sourceId, SourceEntryCodec.encodeSnapshot(SourceSnapshot.EMPTY), List.of(KEY));
+        BackupManifest manifest =
+                new BackupManifest("cluster", CatalogStore.encodeCatalog(editor.build()), 0, List.of(cut), Map.of());
+        MemoryObjectStore cluster = new MemoryObjectStore();
+        cluster.put(KEY, MemorySegment.ofArray(ObjectEnvelope.encodeJson(new Content(text))));
+        return new BackupUpload(store, manifest, new BackupStore(cluster)::readChunk).uploadBackup(startTime);
+    }
+
+    private String restoreBackup(String name) throws Exception {
+        MemoryObjectStore target = new MemoryObjectStore();
+        new BackupRestorer(backups, target).restoreBackup(name);
+        return readText(target);
+    }
+
+    private static String readText(ObjectStore store) throws IOException {
+        return ObjectEnvelope.decodeJson(store.get(KEY), Content.class, KEY).text();
+    }
+
+    private static ObjectStore interceptRequests(ObjectStore store, Callable<?> beforeRequest) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    beforeRequest.call();
+                    try {
+                        return method.invoke(store, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+    }
+}
