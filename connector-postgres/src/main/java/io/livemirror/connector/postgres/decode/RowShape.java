@@ -13,17 +13,18 @@ public record RowShape(List<Column> columns) {
     /** A column's name and declared type. */
     public record Column(String name, int typeOid, int typeModifier) {}
 
-    /** Reads the part of a Relation message that follows the OID, and marks its replica identity in {@code identityColumns}. */
-    public static RowShape readRelation(ByteBuffer message, BitSet identityColumns) {
-        readString(message); // The schema and the name come from the catalog instead.
-        readString(message);
-        message.get();
+    /** Reads the columns of a Relation message, and marks its replica identity in {@code identityColumns}. */
+    public static RowShape readColumns(ByteBuffer message, BitSet identityColumns) {
         List<Column> columns = new ArrayList<>();
         for (int count = message.getShort(); count > 0; count--) {
             identityColumns.set(columns.size(), (message.get() & IDENTITY_FLAG) != 0);
             columns.add(new Column(readString(message), message.getInt(), message.getInt()));
         }
         return new RowShape(columns);
+    }
+
+    public List<String> listNames() {
+        return columns.stream().map(Column::name).toList();
     }
 
     /** Reads a string that ends with a zero byte. */

@@ -86,6 +86,20 @@ final class ChangeClassifier {
         return compareFiles(alteredCount > 0, hasNewColumn);
     }
 
+    /** Returns whether a query can tell the two definitions apart, or the rows that they have. */
+    boolean changesAnswers() {
+        return !previous.equals(current)
+                && (findReloadCause() != null
+                        || !purgeConditions.isEmpty()
+                        || !removedRanges.isEmpty()
+                        || current.keyProblem() != null
+                        || !previous.formatName().equals(current.formatName())
+                        || !listKeyNumbers(previous).equals(listKeyNumbers(current))
+                        || !listColumnNumbers(previous).equals(listColumnNumbers(current))
+                        || !PublishedColumn.createShape(previous.columns())
+                                .equals(PublishedColumn.createShape(current.columns())));
+    }
+
     /** Returns the purges that are pending, after {@link #findReloadCause} has returned null. */
     List<Purge> listPurges() {
         List<Purge> purges = new ArrayList<>();
@@ -106,9 +120,17 @@ final class ChangeClassifier {
 
     /** Like {@link #listPurges}. A new range is hidden from the snapshot {@code fromMicros} on. */
     List<RemovedRange> listRemovedRanges(long fromMicros) {
-        List<RemovedRange> ranges = new ArrayList<>(mapping.removedRanges());
-        removedRanges.forEach((range, condition) ->
-                ranges.add(new RemovedRange(range, condition, sizes.lsn(), hasSuccessor(range), fromMicros)));
+        List<RemovedRange> ranges = new ArrayList<>();
+        for (RemovedRange removed : mapping.removedRanges()) {
+            // A partition that the earlier reading lacked can have received rows before the range's position.
+            boolean hasSuccessor = removed.hasSuccessor()
+                    || hasSuccessor(
+                            removed.range(), previous.hierarchy().members().keySet());
+            ranges.add(new RemovedRange(
+                    removed.range(), removed.condition(), removed.lsn(), hasSuccessor, removed.fromMicros()));
+        }
+        removedRanges.forEach((range, condition) -> ranges.add(
+                new RemovedRange(range, condition, sizes.lsn(), hasSuccessor(range, sizes.emptyOids()), fromMicros)));
         return ranges;
     }
 
@@ -132,6 +154,10 @@ final class ChangeClassifier {
         return oldMaxNumber > 0
                 && IntStream.range(oldMaxNumber + 1, added.number())
                         .anyMatch(number -> current.findColumn(number) == null);
+    }
+
+    private static List<Integer> listColumnNumbers(PublishedTable table) {
+        return table.columns().stream().map(PublishedColumn::number).toList();
     }
 
     private static Set<Integer> listKeyNumbers(PublishedTable table) {
@@ -216,10 +242,9 @@ final class ChangeClassifier {
         return condition != null;
     }
 
-    private boolean hasSuccessor(RowMask.Range removed) {
+    private boolean hasSuccessor(RowMask.Range removed, Set<Long> ignoredOids) {
         return current.hierarchy().members().values().stream()
-                .filter(member -> (int) member.parentOid() == current.oid()
-                        && !sizes.emptyOids().contains(member.oid()))
+                .filter(member -> (int) member.parentOid() == current.oid() && !ignoredOids.contains(member.oid()))
                 .anyMatch(member -> {
                     RowMask.Range range = MemberConditions.findRange(mapping, current, member.oid());
                     return range == null || range.canIntersect(removed);

@@ -321,7 +321,7 @@ public final class PublicationReconciler {
                 TableOrigin.Builder origin = new TableOrigin.Builder(stored, base);
                 origin.validFromMicros.remove(input.sourceId, TableOrigin.UNSEEN);
                 if (origin.bindings.remove(input.sourceId) != null) {
-                    origin.validFromMicros.put(input.sourceId, input.nextMicros.getAsLong());
+                    origin.validFromMicros.merge(input.sourceId, input.nextMicros.getAsLong(), Math::max);
                 }
                 editor.putOrigin(tableId, origin.build());
             }

@@ -2,6 +2,7 @@ package io.livemirror.connector.postgres.schema;
 
 import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.RowShape;
+import io.livemirror.connector.postgres.source.ColumnHistory;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.schema.TableSchema;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,40 @@ public record TableMapping(
                                     .map(column -> numbers.getOrDefault(column.name(), 0))
                                     .toList()))
                     .toList();
+        }
+
+        public boolean hasDroppedColumn(PublishedTable table) {
+            return !listDroppedNumbers(table).isEmpty();
+        }
+
+        /**
+         * Returns whether {@code table} can have had this shape again after it dropped one of these columns: with a later
+         * column under the last name, and the columns between them renamed to their predecessors.
+         */
+        public boolean mayDescribeLaterColumns(PublishedTable table, ColumnHistory history) {
+            List<Integer> droppedNumbers = listDroppedNumbers(table);
+            boolean canShift = columnNumbers.stream()
+                    .anyMatch(number -> table.findColumn(number) != null
+                            && droppedNumbers.stream().anyMatch(dropped -> dropped < number));
+            return IntStream.rangeClosed(getMaxNumber() + 1, table.maxColumnNumber())
+                    .mapToObj(table::findColumn)
+                    .anyMatch(later -> later == null
+                            ? canShift
+                            : !later.isComputed()
+                                    && (shape.listNames().contains(later.name())
+                                            || !droppedNumbers.stream()
+                                                    .allMatch(
+                                                            dropped -> history.hasKeptNameSinceDrop(later, dropped))));
+        }
+
+        private List<Integer> listDroppedNumbers(PublishedTable table) {
+            return columnNumbers.stream()
+                    .filter(number -> number != 0 && table.findColumn(number) == null)
+                    .toList();
+        }
+
+        private int getMaxNumber() {
+            return columnNumbers.stream().max(Integer::compare).orElse(0);
         }
     }
 
@@ -120,8 +156,12 @@ public record TableMapping(
                 ambiguousXid);
     }
 
-    public boolean hasCurrentShape(RowShape shape) {
-        return Layout.listCurrent(source).stream().anyMatch(layout -> layout.shape.equals(shape));
+    /** Returns whether {@code shape} is current, or has a column that was added after the oldest layout. */
+    public boolean hasNewerShape(RowShape shape) {
+        Layout layout = findLayout(shape);
+        return layout != null
+                && (Layout.listCurrent(source).contains(layout)
+                        || layout.getMaxNumber() > layouts.getFirst().getMaxNumber());
     }
 
     /** Returns null if no known definition of the table has {@code shape}. */

@@ -151,13 +151,6 @@ final class TableReconciler {
             reloadCause = "a migration replaced the values of a column, and they could not be updated in place";
             isLoaded = false;
         }
-        if (isLoaded
-                && purges.stream()
-                        .anyMatch(purge -> purge.lsn() == input.sizes().lsn())) {
-            // Queries wait for the purge's second pass.
-            mirrored.origin.validFromMicros.merge(
-                    input.sourceId(), input.sizes().micros() + 1, Math::max);
-        }
         updateMasks(isLoaded ? ranges : List.of());
         storeTable(isUnseen
                 || !fills.isEmpty()

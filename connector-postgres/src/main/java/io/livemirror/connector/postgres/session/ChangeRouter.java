@@ -74,9 +74,16 @@ final class ChangeRouter {
         StreamedRelation partition = relation.equals(lastDescribed) ? null : lastDescribed;
         lastDescribed = null;
         recentlyChangedOids.add(relation.oid);
+        boolean hasUnknownLabel = !hasKnownLabels(relation, xid, type, message);
+        if (hasUnknownLabel) {
+            // A new enum value does not repeat the Relation message.
+            watcher.includeTransaction(xid);
+            hasUnknownLabel = !hasKnownLabels(relation, xid, type, message);
+        }
         for (Target target : relation.getTargets(tables)) {
             FollowedTable table = target.table();
             if ((partition != null && !partition.isPartitionOf(table.mapping.source()))
+                    || hasUnknownLabel
                     || relation.isAmbiguous(table.mapping, xid)) {
                 deliverChange(table, null, xid, type, NO_BODY);
             }
@@ -124,6 +131,11 @@ final class ChangeRouter {
         }
     }
 
+    private boolean hasKnownLabels(StreamedRelation relation, int xid, byte type, ByteBuffer body) {
+        int nextXid = watcher.getAppliedPublication().version().snapshot().nextXid();
+        return relation.hasKnownLabels(tables, xid, type, body, nextXid);
+    }
+
     private void truncateMembers(FollowedTable table, List<Long> oids) {
         StringJoiner conditions = new StringJoiner(" OR ");
         for (long oid : oids) {
@@ -147,7 +159,7 @@ final class ChangeRouter {
         if (!relation.isChecked) {
             // The source repeats the Relation message after any DDL on the table, also DDL that keeps its shape.
             watcher.includeTransaction(xid);
-            relation.isChecked = true;
+            relation.checkDefinition(tables, watcher);
         }
         return relation;
     }
@@ -160,7 +172,7 @@ final class ChangeRouter {
         } else if (table.mapping.isLoaded() && decoder == null) {
             tables.invalidateTable(
                     table,
-                    "a change has columns, a key or a partition that existed only between two readings of the catalog");
+                    "a change has columns, a key, a partition or an enum label that existed only between two readings of the catalog");
         } else if (table.mapping.isLoaded() && decoder != null) {
             try {
                 if (prepareRemovedRanges(table, decoder, type, body)) {

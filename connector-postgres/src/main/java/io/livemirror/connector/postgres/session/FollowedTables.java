@@ -6,6 +6,8 @@ import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.postgres.decode.RowShape;
+import io.livemirror.connector.postgres.schema.AffectedTables;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MemberSizes;
 import io.livemirror.connector.postgres.schema.PublicationReconciler;
@@ -14,7 +16,6 @@ import io.livemirror.connector.postgres.schema.Purge;
 import io.livemirror.connector.postgres.schema.RemovedRange;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.Publication;
-import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
@@ -22,7 +23,6 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,12 +47,6 @@ final class FollowedTables {
         void run() throws IOException, SQLException;
     }
 
-    /** Reads the source's catalog now. */
-    @FunctionalInterface
-    interface PublicationReader {
-        Publication readPublication() throws SQLException;
-    }
-
     /** Fair, so that a load and a busy stream take turns. */
     final ReentrantLock lock = new ReentrantLock(true);
 
@@ -64,7 +58,21 @@ final class FollowedTables {
     private final Map<String, FollowedTable> tablesByName = new TreeMap<>();
     private final Map<Integer, List<FollowedTable>> tablesByOid = new HashMap<>();
     private @Nullable Catalog reconciledCatalog;
-    private @Nullable PublicationReader publicationReader;
+    private final SnapshotGuard guard;
+
+    /** Whether the server was promoted after the saved state was written. */
+    private final boolean hasNewTimeline;
+
+    /** Whether the server has started after the saved watermark, as it does from a restored copy. */
+    private final boolean hasRestarted;
+
+    /** The reading that the mappings come from, or null before the session's first. */
+    private @Nullable Publication reconciledPublication;
+
+    /** A later reading, whose altered tables refuse the snapshots before {@link #guardedMicros}. */
+    private @Nullable Publication guardedPublication;
+
+    private long guardedMicros;
     private boolean hasUnwrittenState;
     private long revision;
     private long heartbeatRevision;
@@ -82,12 +90,19 @@ final class FollowedTables {
     private volatile List<RangeDeleter.Job> rangeJobs = List.of();
 
     FollowedTables(
-            ConnectorContext context, LogWriter log, ServerIdentity identity, @Nullable MappingState savedState) {
+            ConnectorContext context,
+            LogWriter log,
+            ServerIdentity identity,
+            long serverStartMicros,
+            @Nullable MappingState savedState) {
         this.context = context;
         this.log = log;
         this.identity = identity;
         purger = new RowPurger(context, this);
+        guard = new SnapshotGuard(context);
+        hasNewTimeline = savedState != null && savedState.identity().timeline() != identity.timeline();
         heartbeatMicros = log.getTimestamp();
+        hasRestarted = serverStartMicros > heartbeatMicros;
         // The watermark is just before a transaction that no heartbeat has followed.
         committedMicros = heartbeatMicros + 1;
         hasUnwrittenState = savedState == null || !savedState.identity().equals(identity);
@@ -136,10 +151,6 @@ final class FollowedTables {
                                 .filter(other -> !other.equals(removed))
                                 .toList()));
         updateStatus();
-    }
-
-    void setPublicationReader(PublicationReader reader) {
-        publicationReader = reader;
     }
 
     long getHeartbeatMicros() {
@@ -203,9 +214,6 @@ final class FollowedTables {
         if (log.isInTransaction() && (table.changeLsn > streamLsn || committedMicros >= transactionMicros)) {
             return false;
         }
-        if (committedMicros > heartbeatMicros && !guardChangedTables()) {
-            return false;
-        }
         if (log.isInTransaction()) {
             // The start of a transaction advances the watermark to just before its timestamp.
             log.getTransaction().flush();
@@ -227,6 +235,9 @@ final class FollowedTables {
 
     /** Follows the differences between the source's tables, the mirrored tables and the mappings. */
     void reconcileTables(Publication publication, MemberSizes sizes, boolean isStreamCurrent) {
+        if (reconciledPublication == null) {
+            invalidateProvisionalTables(publication, sizes);
+        }
         ColumnFiller filler = new ColumnFiller(context, this);
         Map<Integer, Boolean> irreplaceable = new HashMap<>();
         Map<Map.Entry<TableSchema, String>, Map<Integer, Long>> valueCounts = new HashMap<>();
@@ -246,16 +257,39 @@ final class FollowedTables {
         Catalog catalog = context.catalogs().getCatalog();
         reconciledCatalog = catalog;
         CatalogEditor trial = new CatalogEditor(catalog);
-        Map<String, Result> results = PublicationReconciler.reconcileTables(input, trial);
+        Map<String, Result> results = reconcileCatalog(input, trial);
         if (!trial.getCatalog().equals(catalog)) {
             catalog = context.catalogs().update(editor -> {
                 reconciledCatalog = editor.getCatalog();
                 results.clear();
-                results.putAll(PublicationReconciler.reconcileTables(input, editor));
+                results.putAll(reconcileCatalog(input, editor));
             });
         }
+        reconciledPublication = publication;
         applyResults(results, catalog, filler);
         updateStatus();
+    }
+
+    /** Returns whether the watermark may pass the transactions so far, if {@code publication} has all DDL up to them. */
+    boolean isGuardedAgainst(Publication publication) {
+        return (reconciledPublication != null && reconciledPublication.hasSameTables(publication))
+                || (guardedPublication != null
+                        && guardedPublication.hasSameTables(publication)
+                        && getNextMicros() < guardedMicros);
+    }
+
+    /** Makes the tables that {@code publication} alters refuse the snapshots so far, without changing a mapping. */
+    void guardTables(Publication publication, MemberSizes sizes) {
+        guardedPublication = publication;
+        guardedMicros = getMicrosAfter(sizes.micros());
+        guard.raiseValidFrom(findAffectedIds(context.catalogs().getCatalog(), publication, sizes), guardedMicros);
+    }
+
+    /** Handles the changes of a relation that was gone at {@code micros}, and that a table can have included until then. */
+    void guardAgainstRelation(String schemaName, String name, RowShape shape, long micros) {
+        guard.raiseValidFrom(
+                createAffectedTables(context.catalogs().getCatalog()).findIncludingIds(schemaName, name, shape),
+                getMicrosAfter(micros));
     }
 
     /** Discards the table's rows, so that queries on it fail until it is loaded again. */
@@ -284,13 +318,13 @@ final class FollowedTables {
         if (table.load != null) {
             table.loadLookupMicros = micros;
         } else {
-            raiseValidFrom(List.of(table.mapping.tableId()), Math.max(micros, getNextMicros()) + 1);
+            guard.raiseValidFrom(List.of(table.mapping.tableId()), getMicrosAfter(micros));
         }
     }
 
     void completeLoad(FollowedTable table, TableSchema schema) {
         if (table.loadLookupMicros != 0) {
-            raiseValidFrom(List.of(schema.id()), Math.max(table.loadLookupMicros, getNextMicros()) + 1);
+            guard.raiseValidFrom(List.of(schema.id()), getMicrosAfter(table.loadLookupMicros));
             table.loadLookupMicros = 0;
         }
         recordChange(table);
@@ -329,38 +363,47 @@ final class FollowedTables {
         log.commit(new SenderPosition(lsn, stateId));
     }
 
-    /** The watermark is about to advance between heartbeats, so queries must wait if they read a table with unapplied DDL. */
-    private boolean guardChangedTables() {
-        Set<PublishedTable> current = new HashSet<>();
-        try {
-            Publication publication = Objects.requireNonNull(publicationReader).readPublication();
-            current.addAll(publication.tables());
-            current.addAll(publication.partitions());
-        } catch (SQLException _) {
-            return false;
-        }
-        List<Integer> tableIds = getMappings().values().stream()
-                .filter(mapping -> mapping.isLoaded() && !current.contains(mapping.source()))
-                .map(TableMapping::tableId)
-                .toList();
-        if (!tableIds.isEmpty()) {
-            raiseValidFrom(tableIds, getNextMicros() + 1);
-        }
-        return true;
+    /** The DDL has committed at an unknown time before the reading, so an altered table refuses the snapshots up to it. */
+    private Map<String, Result> reconcileCatalog(PublicationReconciler.Input input, CatalogEditor editor) {
+        Set<Integer> affectedIds = findAffectedIds(editor.getCatalog(), input.publication(), input.sizes());
+        Map<String, Result> results = PublicationReconciler.reconcileTables(input, editor);
+        guard.raiseValidFrom(editor, affectedIds, getMicrosAfter(input.sizes().micros()));
+        return results;
     }
 
-    private void raiseValidFrom(List<Integer> tableIds, long micros) {
-        context.catalogs().update(editor -> {
-            Catalog catalog = editor.getCatalog();
-            for (int tableId : tableIds) {
-                if (catalog.tables().containsKey(tableId)) {
-                    TableOrigin.Builder origin =
-                            new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
-                    origin.validFromMicros.merge(context.sourceId(), micros, Math::max);
-                    editor.putOrigin(tableId, origin.build());
-                }
+    /**
+     * An effect of DDL is provisional until the stream has passed its reading, because the saved position proves only the
+     * history before it. After a promotion or a restore, the server can lack that DDL.
+     */
+    private void invalidateProvisionalTables(Publication publication, MemberSizes sizes) {
+        Catalog catalog = context.catalogs().getCatalog();
+        Set<Integer> alteredIds = createAffectedTables(catalog).findAlteredIds(publication, sizes);
+        for (FollowedTable table : tablesByName.values()) {
+            int tableId = table.mapping.tableId();
+            boolean isProvisional = guard.getValidFromMicros(catalog, tableId) > heartbeatMicros + 1;
+            boolean isInDoubt =
+                    isProvisional ? hasNewTimeline || hasRestarted : hasNewTimeline && alteredIds.contains(tableId);
+            if (table.mapping.isLoaded() && isInDoubt) {
+                table.schema = findSchema(catalog, tableId);
+                invalidateTable(table, "the server may lack DDL that the mirror has applied");
             }
-        });
+        }
+    }
+
+    private Set<Integer> findAffectedIds(Catalog catalog, Publication publication, MemberSizes sizes) {
+        AffectedTables affected = createAffectedTables(catalog);
+        Set<Integer> tableIds = affected.findAlteredIds(publication, sizes);
+        tableIds.addAll(affected.findUnmappedIds(publication));
+        return tableIds;
+    }
+
+    private AffectedTables createAffectedTables(Catalog catalog) {
+        return new AffectedTables(catalog, context.sourceId(), getMappings());
+    }
+
+    /** Returns the first snapshot after both {@code sourceMicros} and the open transaction. */
+    private long getMicrosAfter(long sourceMicros) {
+        return Math.max(sourceMicros, getNextMicros()) + 1;
     }
 
     private void advanceWatermark(long micros) {

@@ -43,6 +43,7 @@ final class LogWriter implements IngestListener, AutoCloseable {
     private volatile long confirmableLsn;
     private @Nullable ReplicationStream replication;
     private ChangeBatchBuilder builder = new ChangeBatchBuilder(0, this::appendBatch);
+    private Runnable batchGuard = () -> {};
     private long sequence;
     private long timestampMicros;
 
@@ -69,6 +70,11 @@ final class LogWriter implements IngestListener, AutoCloseable {
     /** Makes each later position carry the fingerprint of its boundary in {@code source}. */
     void setReplicationStream(ReplicationStream source) {
         replication = source;
+    }
+
+    /** Runs {@code guard} before each later batch is appended. If it throws, the batch is lost, so it must end the session. */
+    void setBatchGuard(Runnable guard) {
+        batchGuard = guard;
     }
 
     /** Returns the position after the last commit or heartbeat. */
@@ -175,6 +181,7 @@ final class LogWriter implements IngestListener, AutoCloseable {
     }
 
     private void appendBatch(BatchHeader header, byte[] encodedBatch) {
+        batchGuard.run();
         BatchPart.splitBatch(header, encodedBatch).forEach(this::appendPart);
     }
 

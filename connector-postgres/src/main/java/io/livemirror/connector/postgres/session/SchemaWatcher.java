@@ -1,7 +1,8 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.schema.MemberSizes;
-import io.livemirror.connector.postgres.source.DdlDetector;
+import io.livemirror.connector.postgres.source.ColumnHistory;
+import io.livemirror.connector.postgres.source.DdlLocks;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
@@ -14,10 +15,15 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the source's catalog, periodically, and before the stream applies a change or a heartbeat that may follow DDL. */
+/**
+ * Reads the source's catalog, which shows only that DDL has committed between two readings, and not where. So no batch
+ * reaches the log before a reading that follows all of it, and a table that such a reading finds altered refuses the
+ * snapshots up to that reading (journal/b5-ddl-position.md).
+ */
 final class SchemaWatcher {
     private static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final String LOCK_NOT_AVAILABLE = "55P03";
@@ -36,18 +42,26 @@ final class SchemaWatcher {
     private long appliedCatalogVersion;
     private @Nullable Reading latest;
     private @Nullable Reading applied;
-    private String detectorValue = "";
-    private volatile String detectorExpression = "";
 
-    /** A reading includes the DDL that a heartbeat at or before {@code lsn} has detected. */
-    private record Reading(long number, long lsn, Publication publication) {}
+    /** The newest reading that the log's batches rely on. It is applied at the next heartbeat. */
+    private @Nullable Reading checked;
+
+    /** Whether the stream has passed {@link #checked}. */
+    private boolean isCheckDue;
+
+    /** The streamed transactions that {@link #checked} does not include. */
+    private final Set<Integer> uncheckedXids = new HashSet<>();
+
+    /** Whether the last check met a commit that was not visible yet, as most do under synchronous replication. */
+    private boolean hasSlowCommits;
+
+    private record Reading(long number, Publication publication) {}
 
     SchemaWatcher(ConnectorContext context, FollowedTables tables, SessionScope scope, SourceConnection connection) {
         this.context = context;
         this.tables = tables;
         this.scope = scope;
         this.connection = connection;
-        tables.setPublicationReader(() -> readPublication().publication);
     }
 
     /** Follows any DDL so far, in a transaction of its own. The stream continues while the catalog is read. */
@@ -58,17 +72,50 @@ final class SchemaWatcher {
 
     /** Follows the DDL of transaction {@code xid} and all earlier ones. The caller holds the lock. */
     void includeTransaction(int xid) throws SQLException, InterruptedException {
-        // A commit is in the WAL before other sessions see it, and for long under synchronous replication.
-        while (applied == null || !applied.publication.version().snapshot().includesTransaction(xid)) {
-            Reading reading = readPublication();
-            if (reading.publication.version().snapshot().includesTransaction(xid)) {
-                applyReading(reading);
-            } else {
-                awaitedXid = xid;
-                scope.sleepNanos(VISIBILITY_POLL_NANOS);
-            }
+        if (!includesTransaction(applied, xid)) {
+            applyReading(checkCatalog(xid));
         }
-        awaitedXid = 0;
+    }
+
+    /** Returns the reading that the mappings come from. The caller holds the lock. */
+    Publication getAppliedPublication() {
+        return Objects.requireNonNull(applied).publication;
+    }
+
+    ColumnHistory readColumnHistory(int tableOid) throws SQLException {
+        synchronized (connection) {
+            return ColumnHistory.read(connection, tableOid);
+        }
+    }
+
+    /** Records that the stream has reached transaction {@code xid}. The caller holds the lock. */
+    void recordTransaction(int xid, long lsn, long micros) {
+        recordBoundary(lsn, micros);
+        if (!includesTransaction(checked, xid)) {
+            uncheckedXids.add(xid);
+            isCheckDue = true;
+        }
+    }
+
+    /** Records that the stream has reached a commit or a heartbeat. The caller holds the lock. */
+    void recordBoundary(long lsn, long micros) {
+        isCheckDue |= checked == null || !checked.publication.version().followsBoundary(lsn, micros);
+    }
+
+    /**
+     * Makes the tables with unapplied DDL refuse the snapshots that the log's next batch allows. A batch can end in the
+     * middle of a change, where no reading can be applied. The caller holds the lock. A failure ends the session.
+     */
+    void guardBatch() {
+        try {
+            Publication publication = checkCatalog(0).publication;
+            if (!tables.isGuardedAgainst(publication)) {
+                tables.guardTables(publication, measureMembers(publication));
+            }
+        } catch (SQLException | InterruptedException | RuntimeException failure) {
+            scope.endScope(failure);
+            throw new CancellationException("the session has ended with the failure of a catalog reading");
+        }
     }
 
     /** Waits until new snapshots of {@code reader} include the committed transactions {@code xids}. */
@@ -89,15 +136,9 @@ final class SchemaWatcher {
         return awaitedXid;
     }
 
-    /** Follows any change to the mirrored tables, and any DDL if a heartbeat has a new value. The caller holds the lock. */
-    void followDefinitions(String heartbeatDetectorValue, long lsn) throws SQLException {
-        boolean hasDetectedDdl = !detectorValue.equals(heartbeatDetectorValue);
-        detectorValue = heartbeatDetectorValue;
-        if (applied == null || (hasDetectedDdl && applied.lsn < lsn)) {
-            applyReading(readPublication());
-        } else {
-            followMirroredTables();
-        }
+    /** Follows any change to the mirrored tables, and all DDL up to the stream's position. The caller holds the lock. */
+    void followDefinitions() throws SQLException, InterruptedException {
+        applyReading(checkCatalog(0));
     }
 
     /** Follows any change to the mirrored tables or to the mappings. The caller holds the lock. */
@@ -105,13 +146,9 @@ final class SchemaWatcher {
         if (applied != null
                 && (tables.needsReconciliation()
                         || context.catalogs().getCatalog().definitionVersion() != appliedCatalogVersion)) {
+            guardBatch();
             applyReading(applied);
         }
-    }
-
-    /** Returns the {@link DdlDetector} expression for the next heartbeat. It needs no lock. */
-    String getDetectorExpression() {
-        return detectorExpression;
     }
 
     long measureRetainedBytes() throws SQLException {
@@ -122,15 +159,61 @@ final class SchemaWatcher {
         }
     }
 
+    /** Returns a reading with all DDL that the stream has passed, and with transaction {@code visibleXid} unless that is 0. */
+    private Reading checkCatalog(int visibleXid) throws SQLException, InterruptedException {
+        while (checked == null || isCheckDue || (visibleXid != 0 && !includesTransaction(checked, visibleXid))) {
+            // A commit is in the WAL before other sessions see it. If the reading misses it, it had all its locks here.
+            Set<Integer> lockingXids = hasSlowCommits ? readLockingXids() : null;
+            Reading reading = readPublication();
+            uncheckedXids.removeIf(xid -> includesTransaction(reading, xid));
+            hasSlowCommits = !uncheckedXids.isEmpty();
+            if (lockingXids != null) {
+                uncheckedXids.retainAll(lockingXids);
+            }
+            if (visibleXid != 0 && !includesTransaction(reading, visibleXid)) {
+                waitForCommit(visibleXid);
+            } else if (uncheckedXids.isEmpty()) {
+                checked = reading;
+                isCheckDue = false;
+                awaitedXid = 0;
+            } else if (lockingXids != null) {
+                waitForCommit(uncheckedXids.iterator().next());
+            }
+        }
+        return checked;
+    }
+
+    private void waitForCommit(int xid) throws SQLException, InterruptedException {
+        awaitedXid = xid;
+        do {
+            scope.sleepNanos(VISIBILITY_POLL_NANOS);
+        } while (!readSnapshot().includesTransaction(xid));
+    }
+
+    private static boolean includesTransaction(@Nullable Reading reading, int xid) {
+        return reading != null && reading.publication.version().snapshot().includesTransaction(xid);
+    }
+
+    private XidSnapshot readSnapshot() throws SQLException {
+        synchronized (connection) {
+            return XidSnapshot.read(connection);
+        }
+    }
+
+    private Set<Integer> readLockingXids() throws SQLException {
+        synchronized (connection) {
+            return DdlLocks.readLockingXids(connection);
+        }
+    }
+
     private Reading readPublication() throws SQLException {
         synchronized (connection) {
-            Publication confirmed = latest == null ? null : latest.publication.confirmUnchanged(connection);
-            latest = latest != null && confirmed != null
-                    ? new Reading(++readCount, latest.lsn, confirmed)
-                    : new Reading(
-                            ++readCount,
-                            readLsn(),
-                            Publication.read(connection, context.options().publicationName()));
+            latest = new Reading(
+                    ++readCount,
+                    Publication.readAgain(
+                            connection,
+                            context.options().publicationName(),
+                            latest == null ? null : latest.publication));
             return latest;
         }
     }
@@ -147,8 +230,7 @@ final class SchemaWatcher {
         }
         long catalogVersion = context.catalogs().getCatalog().definitionVersion();
         boolean isUnchanged = applied != null
-                && applied.publication.tables().equals(reading.publication.tables())
-                && applied.publication.partitions().equals(reading.publication.partitions())
+                && applied.publication.hasSameTables(reading.publication)
                 && !tables.needsReconciliation()
                 && catalogVersion == appliedCatalogVersion;
         boolean isStreamCurrent = tables.getStreamLsn() >= changeLsn;
@@ -156,11 +238,13 @@ final class SchemaWatcher {
             changeLsn = readLsn();
         }
         applied = reading;
+        if (checked == null || checked.number < reading.number) {
+            checked = reading;
+        }
         appliedCatalogVersion = catalogVersion;
         if (isUnchanged) {
             return;
         }
-        detectorExpression = DdlDetector.formatExpression(reading.publication.tables());
         tables.reconcileTables(reading.publication, measureMembers(reading.publication), isStreamCurrent);
     }
 

@@ -10,6 +10,7 @@ import io.livemirror.connector.postgres.schema.TextColumnMigration;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.PositionReporter;
 import io.livemirror.connector.postgres.source.ReplicationStream;
+import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.core.error.LivemirrorException;
@@ -125,8 +126,10 @@ public final class SourceSession {
         opener = streamOpener;
         StreamOpener.Start start = streamOpener.openStream(isSlotUndecodable);
         stream = start.stream();
-        FollowedTables followed = new FollowedTables(context, log, start.state().identity(), start.state());
+        FollowedTables followed = new FollowedTables(
+                context, log, start.identity(), ServerIdentity.readStartMicros(control), start.state());
         SchemaWatcher watcher = new SchemaWatcher(context, followed, scope, control);
+        log.setBatchGuard(watcher::guardBatch);
         // The first position, and the start of every new table's load, precede the first heartbeat.
         log.commit(start.position());
         log.setReplicationStream(start.stream());
@@ -144,7 +147,6 @@ public final class SourceSession {
                 () -> HeartbeatEmitter.emitHeartbeats(
                         connect(Purpose.CONTROL),
                         context.slot(),
-                        watcher::getDetectorExpression,
                         context.options().heartbeatIntervalMicros() * 1000));
         scope.startThread(context.formatThreadName("catalog"), () -> watchSource(watcher, log, firstLsn));
         scope.startThread(context.formatThreadName("locks"), this::watchLocks);

@@ -68,8 +68,11 @@ final class StreamApplier {
         switch (type) {
             case 'I', 'U', 'D' -> router.applyChange(xid, type, message);
             case 'B' -> {
-                tables.advanceTo(message.getLong(), checkTimestamp(message.getLong() + ReplicationStream.EPOCH_MICROS));
+                long lsn = message.getLong();
+                long micros = checkTimestamp(message.getLong() + ReplicationStream.EPOCH_MICROS);
                 xid = message.getInt();
+                watcher.recordTransaction(xid, lsn, micros);
+                tables.advanceTo(lsn, micros);
                 router.beginTransaction();
             }
             case 'C' -> {
@@ -90,21 +93,23 @@ final class StreamApplier {
         return false;
     }
 
-    private boolean applyLogicalMessage(ByteBuffer message) throws IOException, SQLException {
+    private boolean applyLogicalMessage(ByteBuffer message) throws IOException, SQLException, InterruptedException {
         boolean isTransactional = message.get() != 0;
         long lsn = message.getLong();
         if (!RowShape.readString(message).equals(heartbeatPrefix)) {
             return false;
         }
         message.getInt();
+        // Release 0.3.0 wrote a second field.
         String[] fields = StandardCharsets.US_ASCII.decode(message).toString().split(" ", 2);
         pendingHeartbeatMicros = checkTimestamp(Long.parseLong(fields[0]));
+        watcher.recordBoundary(lsn, pendingHeartbeatMicros);
         if (!isTransactional) {
             tables.advanceTo(lsn, pendingHeartbeatMicros);
         }
         // The effects of DDL must be visible at this heartbeat, whose own transaction commits later.
         tables.log.setTimestamp(pendingHeartbeatMicros);
-        watcher.followDefinitions(fields.length > 1 ? fields[1] : "", lsn);
+        watcher.followDefinitions();
         return !isTransactional && finishTransaction(lsn);
     }
 

@@ -1,7 +1,9 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.postgres.schema.AffectedTables;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.schema.TableMapping;
@@ -31,8 +33,8 @@ final class StreamOpener {
     /** The saved offset of a source whose rows no slot continues. */
     private static final long NO_LSN = 0;
 
-    /** A stream, and the position and the state that precede its first message. */
-    record Start(ReplicationStream stream, SenderPosition position, MappingState state) {}
+    /** A stream, and the position and the state that precede its first message. {@code identity} is the server's now. */
+    record Start(ReplicationStream stream, SenderPosition position, MappingState state, ServerIdentity identity) {}
 
     private final ConnectorContext context;
     private final SessionScope scope;
@@ -41,6 +43,9 @@ final class StreamOpener {
     private final ReplicationSlot slot;
     private final StreamPacer pacer;
     private volatile @Nullable String publicationProblem;
+
+    /** The last reading, or null if it failed. */
+    private @Nullable Publication publication;
 
     StreamOpener(ConnectorContext context, SessionScope scope, LogWriter log, SourceConnection control)
             throws SQLException {
@@ -71,6 +76,7 @@ final class StreamOpener {
         }
         if (state != null && state.identity().slotGeneration() == slot.generation() && saved.offset() != NO_LSN) {
             SourceConnection replication = connect(Purpose.REPLICATION);
+            ServerIdentity identity = ServerIdentity.read(replication, slot);
             ReplicationStream stream = resumeStream(replication, state.identity(), saved);
             // The server decodes up to the saved position meanwhile.
             boolean isContinued = !isSlotUndecodable && checkPublication();
@@ -80,7 +86,8 @@ final class StreamOpener {
                 return new Start(
                         stream,
                         new SenderPosition(saved.offset(), context.store().upgradeState(state, saved.stateId())),
-                        state);
+                        state,
+                        identity);
             }
             replication.close();
         }
@@ -100,7 +107,7 @@ final class StreamOpener {
         if (isStateLost) {
             emptyUnmappedTables(mappings);
         }
-        return new Start(startStream(replication, startLsn), position, state);
+        return new Start(startStream(replication, startLsn), position, state, state.identity());
     }
 
     /** A state can be damaged, and a restored checkpoint can name one that was deleted since. Only a reload continues then. */
@@ -162,10 +169,13 @@ final class StreamOpener {
         log.commit(new SenderPosition(NO_LSN, stateId));
         long pollNanos = System.nanoTime();
         while (true) {
-            log.sendHeartbeat(HeartbeatEmitter.readClockMicros(control));
+            long micros = HeartbeatEmitter.readClockMicros(control);
+            boolean isUsable = checkPublication();
+            markUnmappedTables(state);
+            log.sendHeartbeat(micros);
             scope.sleepNanos(context.options().heartbeatIntervalMicros() * 1000);
             if (log.getSavedPosition().offset() == NO_LSN && System.nanoTime() - pollNanos >= 0) {
-                if (checkPublication()) {
+                if (isUsable) {
                     return;
                 }
                 slot.dropGenerations(control, slot.generation());
@@ -174,12 +184,22 @@ final class StreamOpener {
         }
     }
 
+    /** A table that was published after {@code state} was written lacks the source's rows too. */
+    private void markUnmappedTables(MappingState state) {
+        if (publication != null) {
+            AffectedTables affected =
+                    new AffectedTables(context.catalogs().getCatalog(), context.sourceId(), state.tables());
+            new SnapshotGuard(context).raiseValidFrom(affected.findUnmappedIds(publication), TableOrigin.UNSEEN);
+        }
+    }
+
     private boolean checkPublication() throws SQLException {
         try {
-            Publication.read(control, context.options().publicationName());
+            publication = Publication.readAgain(control, context.options().publicationName(), publication);
             publicationProblem = null;
             return true;
         } catch (LivemirrorException exception) {
+            publication = null;
             publicationProblem = exception.getMessage();
             return false;
         }

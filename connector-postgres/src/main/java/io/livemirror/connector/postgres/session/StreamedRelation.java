@@ -5,15 +5,19 @@ import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.schema.TableMapping.Layout;
+import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.schema.TableSchema;
 import java.nio.ByteBuffer;
+import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the latest Relation message said about a relation, and the mirrored tables that receive its changes. */
@@ -22,26 +26,67 @@ final class StreamedRelation {
      * A table that includes the relation's rows: itself, or one of its parents.
      *
      * @param decoder null if no known definition of the table has the relation's columns and key
+     * @param labels null if the relation has no enum column
      * @param evaluatedBodies the relation's next Insert and Update messages, with the values of {@code generated}
      */
     record Target(
             FollowedTable table,
             @Nullable ChangeDecoder decoder,
             @Nullable GeneratedColumns generated,
+            @Nullable EnumLabelChecker labels,
             Queue<ByteBuffer> evaluatedBodies) {}
 
     final int oid;
     /** Whether the catalog has been read since the message. */
     boolean isChecked;
 
+    private final String schemaName;
+    private final String name;
+    private final boolean hasFullIdentity;
     private final RowShape shape;
+
+    /** The source's tables in which the message can describe other columns than the layout with its shape has. */
+    private final Set<Integer> ambiguousTableOids = new HashSet<>();
+
     private final BitSet identityColumns = new BitSet();
     private long revision = -1;
     private List<Target> targets = List.of();
 
     StreamedRelation(ByteBuffer message) {
         oid = message.getInt();
-        shape = RowShape.readRelation(message, identityColumns);
+        schemaName = RowShape.readString(message);
+        name = RowShape.readString(message);
+        hasFullIdentity = message.get() == 'f';
+        shape = RowShape.readColumns(message, identityColumns);
+    }
+
+    /** Compares the message with a reading that includes the transaction of its first change. */
+    void checkDefinition(FollowedTables tables, SchemaWatcher watcher) throws SQLException {
+        Publication publication = watcher.getAppliedPublication();
+        if (tables.findTables(oid).isEmpty() && !publication.hasRelation(oid)) {
+            tables.guardAgainstRelation(
+                    schemaName, name, shape, publication.version().endMicros());
+        }
+        for (FollowedTable table : tables.findTables(oid)) {
+            PublishedTable source = table.mapping.source();
+            Layout layout = table.mapping.findLayout(shape);
+            if (layout != null
+                    && layout.hasDroppedColumn(source)
+                    && layout.mayDescribeLaterColumns(source, watcher.readColumnHistory(source.oid()))) {
+                ambiguousTableOids.add(source.oid());
+            }
+        }
+        isChecked = true;
+    }
+
+    /** Returns whether the mappings know each enum label of a change. See {@link EnumLabelChecker}. */
+    boolean hasKnownLabels(FollowedTables tables, int xid, byte type, ByteBuffer body, int nextXid) {
+        for (Target target : getTargets(tables)) {
+            if (target.labels != null && !target.labels.hasKnownLabels(xid, type, body, nextXid)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     List<Target> getTargets(FollowedTables tables) {
@@ -61,9 +106,16 @@ final class StreamedRelation {
                         .containsAll(table.keyNames());
     }
 
-    /** Returns whether transaction {@code xid} may have written a dropped column under the current shape of {@code mapping}. */
+    /** Returns whether transaction {@code xid} may have written a dropped column under the shape of a newer one. */
     boolean isAmbiguous(TableMapping mapping, int xid) {
-        return mapping.ambiguousXid() != 0 && xid - mapping.ambiguousXid() <= 0 && mapping.hasCurrentShape(shape);
+        return mapping.ambiguousXid() != 0 && xid - mapping.ambiguousXid() <= 0 && mapping.hasNewerShape(shape);
+    }
+
+    /** Without its replica identity index, the relation can have had rows with equal keys. */
+    private boolean lacksIdentityIndex(PublishedTable table) {
+        return table.isKeyedByIndex(Integer.toUnsignedLong(oid))
+                && (hasFullIdentity
+                        || identityColumns.cardinality() != table.keyNames().size());
     }
 
     private Target createTarget(FollowedTable table) {
@@ -71,8 +123,12 @@ final class StreamedRelation {
         TableSchema schema = Objects.requireNonNull(table.schema);
         Layout layout = mapping.findLayout(shape);
         RowConverter converter = layout == null ? null : mapping.createConverter(layout, schema);
-        if (layout == null || converter == null || !converter.isKeyWithin(identityColumns)) {
-            return new Target(table, null, null, new ArrayDeque<>());
+        if (layout == null
+                || converter == null
+                || !converter.isKeyWithin(identityColumns)
+                || lacksIdentityIndex(mapping.source())
+                || ambiguousTableOids.contains(mapping.source().oid())) {
+            return new Target(table, null, null, null, new ArrayDeque<>());
         }
         List<PublishedColumn> computed = mapping.listFilledColumns(schema).stream()
                 .filter(PublishedColumn::isComputed)
@@ -85,6 +141,7 @@ final class StreamedRelation {
                         schema.findColumnIndex(mapping.findFilledColumnId(PublishedColumn.TABLE_OID.number())),
                         mapping.source().getMemberKey(Integer.toUnsignedLong(oid))),
                 computed.isEmpty() ? null : new GeneratedColumns(mapping.source(), computed, layout),
+                EnumLabelChecker.createChecker(mapping.source(), layout),
                 new ArrayDeque<>());
     }
 }

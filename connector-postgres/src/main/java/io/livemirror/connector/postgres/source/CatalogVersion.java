@@ -6,17 +6,24 @@ import java.util.stream.Stream;
 
 /**
  * A snapshot of a source, and a checksum of the versions of its catalog rows. VACUUM and ANALYZE look like DDL in the stream,
- * but keep those versions, so this tells them apart in one round trip.
+ * but keep those versions, so this tells them apart in one round trip. Temporary objects do not count.
+ *
+ * @param startMicros the source's time before the snapshot
+ * @param endMicros the source's time after the snapshot
+ * @param lsn a WAL position after the snapshot, or 0 on a standby
  */
-public record CatalogVersion(XidSnapshot snapshot, String checksum) {
+public record CatalogVersion(XidSnapshot snapshot, String checksum, long startMicros, long endMicros, long lsn) {
+    private static final String TEMPORARY_TABLES = "(SELECT oid FROM temporary_tables)";
+    private static final String TEMPORARY_SCHEMAS = "(SELECT oid FROM temporary_schemas)";
+
     private static final String QUERY = Stream.of(
-                    "pg_class WHERE oid >= 16384",
-                    "pg_attribute WHERE attrelid >= 16384 AND attnum > 0",
-                    "pg_index WHERE indrelid >= 16384",
-                    "pg_constraint WHERE oid >= 16384",
-                    "pg_type WHERE oid >= 16384",
+                    "pg_class WHERE oid >= 16384 AND relpersistence <> 't'",
+                    "pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND attrelid NOT IN " + TEMPORARY_TABLES,
+                    "pg_index WHERE indrelid >= 16384 AND indrelid NOT IN " + TEMPORARY_TABLES,
+                    "pg_constraint WHERE oid >= 16384 AND connamespace NOT IN " + TEMPORARY_SCHEMAS,
+                    "pg_type WHERE oid >= 16384 AND typnamespace NOT IN " + TEMPORARY_SCHEMAS,
                     "pg_proc WHERE oid >= 16384",
-                    "pg_attrdef",
+                    "pg_attrdef WHERE adrelid NOT IN " + TEMPORARY_TABLES,
                     "pg_enum",
                     "pg_inherits",
                     "pg_namespace",
@@ -25,14 +32,31 @@ public record CatalogVersion(XidSnapshot snapshot, String checksum) {
                     "pg_publication_rel",
                     "pg_publication_namespace")
             .map(rows -> "(SELECT sum(hashtextextended(xmin::text, 0)) FROM " + rows + ")")
-            .collect(Collectors.joining(
-                    ", ",
-                    "SELECT pg_current_snapshot(), concat_ws(' ', pg_conf_load_time(), (SELECT sum(hashtext(oid || rolname::text)) FROM pg_roles), ",
-                    ")"));
+            .collect(Collectors.joining(", ", """
+                    WITH temporary_tables AS (SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence = 't'),
+                         temporary_schemas AS (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'))
+                    SELECT pg_current_snapshot(), (extract(epoch FROM now()) * 1000000)::int8,
+                           (extract(epoch FROM clock_timestamp()) * 1000000)::int8,
+                           CASE WHEN pg_is_in_recovery() THEN '0/0' ELSE pg_current_wal_insert_lsn() END,
+                           concat_ws(' ', pg_conf_load_time(), (SELECT sum(hashtext(oid || rolname::text)) FROM pg_roles),
+                    """, ")"));
 
     public static CatalogVersion read(SourceConnection connection) throws SQLException {
         return connection
-                .queryRows(QUERY, row -> new CatalogVersion(XidSnapshot.parse(row.getString(1)), row.getString(2)))
+                .queryRows(
+                        QUERY,
+                        row -> new CatalogVersion(
+                                XidSnapshot.parse(row.getString(1)),
+                                row.getString(5),
+                                row.getLong(2),
+                                row.getLong(3),
+                                ReplicationSlot.parseLsn(row.getString(4))))
                 .getFirst();
+    }
+
+    /** Returns whether the snapshot follows the commit or the heartbeat at {@code boundaryLsn} with the time {@code micros}. */
+    public boolean followsBoundary(long boundaryLsn, long micros) {
+        // The position decides if the source's clock was set back.
+        return startMicros >= micros && lsn >= boundaryLsn;
     }
 }

@@ -3,11 +3,9 @@ package io.livemirror.connector.postgres.source;
 import io.livemirror.core.time.Clock;
 import java.sql.SQLException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 
 /** Writes the source's clock into its WAL. When such a message arrives, so has every transaction that committed before it. */
 public final class HeartbeatEmitter {
-    /** The transaction's start precedes its view of the catalog, so the detector has seen all DDL before this time. */
     private static final String MICROSECONDS = "(extract(epoch FROM now()) * 1000000)::int8::text";
 
     private HeartbeatEmitter() {}
@@ -16,24 +14,16 @@ public final class HeartbeatEmitter {
         return Long.parseLong(connection.queryText("SELECT " + MICROSECONDS));
     }
 
-    /** Runs until the connection fails or is closed. Each message has the value of a {@link DdlDetector} after the time. */
-    public static void emitHeartbeats(
-            SourceConnection connection, ReplicationSlot slot, Supplier<String> detectorExpressions, long intervalNanos)
+    /** Runs until the connection fails or is closed. */
+    public static void emitHeartbeats(SourceConnection connection, ReplicationSlot slot, long intervalNanos)
             throws SQLException {
         // A WAL sender reads only flushed WAL. Before version 17 only a commit flushes, which costs a transaction id.
         String arguments = connection.getMajorVersion() >= 17 ? "false, %s, true" : "true, %s";
         // The prefix is a secret, and other roles can see the text of a statement.
         connection.queryText("SELECT set_config('livemirror.prefix', ?, false)", slot.heartbeatPrefix());
-        String preparedDetector = null;
+        connection.execute("PREPARE heartbeat AS SELECT pg_logical_emit_message("
+                + arguments.formatted("current_setting('livemirror.prefix'), " + MICROSECONDS) + ")");
         while (true) {
-            String detector = detectorExpressions.get();
-            if (!detector.equals(preparedDetector)) {
-                connection.execute("DEALLOCATE ALL; PREPARE heartbeat AS SELECT pg_logical_emit_message("
-                        + arguments.formatted(
-                                "current_setting('livemirror.prefix'), " + MICROSECONDS + " || ' ' || " + detector)
-                        + ")");
-                preparedDetector = detector;
-            }
             connection.execute("EXECUTE heartbeat");
             // The snapshot is the oldest heartbeat of all sources, so they all write theirs at the same times.
             LockSupport.parkNanos(intervalNanos - Clock.SYSTEM.getWallMicros() * 1000 % intervalNanos);

@@ -50,6 +50,8 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
      * Only a table that the publication does not name can become unlogged or leave with its schema. SET LOGGED replaces
      * the TOAST table, which VACUUM FULL and TRUNCATE keep. Without a TOAST table, only TRUNCATE can be recognized: it
      * numbers the files of the table and an index consecutively, whereas a rewrite creates two types in between.
+     * REINDEX CONCURRENTLY changes the OID of an identity index, so the stream must show that one was replaced, unless
+     * it is partitioned.
      */
     private static final String TABLES_QUERY = PUBLISHED_RELATIONS + """
             SELECT c.oid::int4, n.nspname, c.relname, c.relkind = 'p' AS is_partitioned, l.filter_oid::int8, c.relreplident, is_top, c.relnatts,
@@ -61,6 +63,9 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                          UNION ALL
                          SELECT 'primary key:' || oid FROM pg_constraint
                          WHERE conrelid = c.oid AND contype = 'p' AND c.relreplident <> 'i'
+                         UNION ALL
+                         SELECT 'primary key:' || CASE c.relkind WHEN 'p' THEN k.indexrelid::text ELSE 'index' END
+                         WHERE c.relreplident = 'i' AND k.indexrelid IS NOT NULL
                          UNION ALL
                          SELECT 'schema:' || d.xmin FROM pg_depend d
                          WHERE d.classid = 'pg_class'::regclass AND d.objid = c.oid AND d.objsubid = 0
@@ -124,6 +129,9 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                                 UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = t.typrelid AND f.attnum > 0
                                 UNION ALL SELECT r.rngsubtype FROM pg_range r WHERE t.oid IN (r.rngtypid, r.rngmultitypid)) part(oid))
                         SELECT 'enum value ' || e.oid || ':' || e.xmin FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
+                        UNION ALL
+                        SELECT 'nested enum ' || e.enumtypid || ':' || count(*) FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
+                        WHERE e.enumtypid NOT IN (y.oid, y.typelem) GROUP BY e.enumtypid
                         UNION ALL
                         SELECT 'composite type ' || t.oid || ':' || string_agg(f.attisdropped::text, ',' ORDER BY f.attnum)
                         FROM contained JOIN pg_type t ON t.oid = contained.oid
@@ -197,10 +205,33 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
         return new Publication(roots.stream().map(hierarchies::addMembers).toList(), partitions, version);
     }
 
-    /** Returns these tables with a new snapshot, or null if the source's catalog has changed. */
-    public @Nullable Publication confirmUnchanged(SourceConnection connection) throws SQLException {
-        CatalogVersion current = CatalogVersion.read(connection);
-        return current.checksum().equals(version.checksum()) ? new Publication(tables, partitions, current) : null;
+    /** Reads the tables only if the source's catalog has changed since {@code previous}. */
+    public static Publication readAgain(SourceConnection connection, String name, @Nullable Publication previous)
+            throws SQLException {
+        if (previous == null) {
+            return read(connection, name);
+        }
+        CatalogVersion version = CatalogVersion.read(connection);
+        if (!version.checksum().equals(previous.version.checksum())) {
+            Publication current = read(connection, name);
+            if (!current.hasSameTables(previous)) {
+                return current;
+            }
+            version = current.version;
+        }
+        // The same lists compare in constant time.
+        return new Publication(previous.tables, previous.partitions, version);
+    }
+
+    public boolean hasSameTables(Publication other) {
+        return tables.equals(other.tables) && partitions.equals(other.partitions);
+    }
+
+    /** Returns whether the relation {@code oid} is one of the tables, or a member of one. */
+    public boolean hasRelation(int oid) {
+        return tables.stream()
+                .anyMatch(table ->
+                        table.oid() == oid || table.hierarchy().members().containsKey(Integer.toUnsignedLong(oid)));
     }
 
     public static Publication read(SourceConnection connection, String name) throws SQLException {

@@ -104,6 +104,22 @@ public record PublishedTable(
         return hierarchy.hasMemberKeys() && (int) relationOid != oid ? relationOid : 0;
     }
 
+    /** Returns whether a replica identity index of the relation {@code relationOid} is what makes the key unique in it. */
+    public boolean isKeyedByIndex(long relationOid) {
+        boolean isRoot = (int) relationOid == oid;
+        return (isRoot || hierarchy.hasMemberKeys())
+                && "index".equals(versions.get(isRoot ? "primary key" : "primary key of table " + relationOid));
+    }
+
+    /** Returns, by label of the enum in {@code column}, the transaction that added or last renamed it. */
+    public Map<String, Integer> mapLabelXids(PublishedColumn column) {
+        return column.enumLabels().stream()
+                .map(entry -> entry.split(":", 2))
+                .collect(Collectors.toMap(
+                        parts -> parts[1],
+                        parts -> Integer.parseUnsignedInt(versions.getOrDefault("enum value " + parts[0], "0"))));
+    }
+
     /** Returns whether a new file of the relation has the old rows, or comes from a TRUNCATE that the stream sends. */
     public boolean hasExplainedFile(long relationOid) {
         return (int) relationOid == oid

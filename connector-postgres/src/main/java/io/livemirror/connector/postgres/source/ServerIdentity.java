@@ -19,6 +19,13 @@ public record ServerIdentity(String systemId, int timeline, int slotGeneration) 
         return new ServerIdentity(status.systemId, status.timeline, slot.generation());
     }
 
+    /** Returns when the server last started. Recovery from a crash keeps the postmaster, but resets the statistics. */
+    public static long readStartMicros(SourceConnection connection) throws SQLException {
+        return Long.parseLong(
+                connection.queryText(
+                        "SELECT (extract(epoch FROM greatest(pg_postmaster_start_time(), stats_reset)) * 1000000)::int8 FROM pg_stat_bgwriter"));
+    }
+
     /** Returns an error that only a reload of the source repairs. */
     public static LivemirrorException createHistoryError(String cause) {
         return new LivemirrorException(

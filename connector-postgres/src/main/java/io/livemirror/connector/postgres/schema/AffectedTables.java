@@ -1,0 +1,91 @@
+package io.livemirror.connector.postgres.schema;
+
+import io.livemirror.cluster.catalog.BindingRegistry;
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.connector.postgres.decode.RowShape;
+import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.PublishedTable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the mirrored tables whose answers can depend on DDL that a source's mappings do not include. */
+public final class AffectedTables {
+    private final Catalog catalog;
+    private final int sourceId;
+    private final Map<String, TableMapping> mappings;
+
+    public AffectedTables(Catalog catalog, int sourceId, Map<String, TableMapping> mappings) {
+        this.catalog = catalog;
+        this.sourceId = sourceId;
+        this.mappings = mappings;
+    }
+
+    /** Returns the mapped tables whose name, columns or rows are others in {@code publication}. */
+    public Set<Integer> findAlteredIds(Publication publication, MemberSizes sizes) {
+        Map<Integer, PublishedTable> tablesByOid = new HashMap<>();
+        publication.partitions().forEach(table -> tablesByOid.put(table.oid(), table));
+        publication.tables().forEach(table -> tablesByOid.put(table.oid(), table));
+        Set<Integer> tableIds = new HashSet<>();
+        for (TableMapping mapping : mappings.values()) {
+            PublishedTable current = tablesByOid.get(mapping.source().oid());
+            // A table with a problem refuses every query.
+            if (mapping.tableId() != 0
+                    && mapping.problem() == null
+                    && (current == null || new ChangeClassifier(mapping, current, sizes).changesAnswers())) {
+                tableIds.add(mapping.tableId());
+            }
+        }
+        return tableIds;
+    }
+
+    /** Returns the tables that no mapping has, but that the source has filled, or that a new table of it can fill. */
+    public Set<Integer> findUnmappedIds(Publication publication) {
+        Set<Integer> tableIds = new HashSet<>();
+        catalog.bindings().origins().forEach((tableId, origin) -> {
+            if (origin.findBinding(sourceId) != null) {
+                tableIds.add(tableId);
+            }
+        });
+        mappings.values().forEach(mapping -> tableIds.remove(mapping.tableId()));
+        for (PublishedTable table : publication.tables()) {
+            TableMapping mapping = mappings.get(table.formatName());
+            if (mapping == null || mapping.source().oid() != table.oid()) {
+                tableIds.addAll(findIdsByName(table.schemaName(), table.name()));
+            }
+        }
+        return tableIds;
+    }
+
+    /** Returns the tables that can have included a relation which no longer exists: its namesakes and its possible parents. */
+    public Set<Integer> findIncludingIds(String schemaName, String name, RowShape shape) {
+        Set<String> columnNames = Set.copyOf(shape.listNames());
+        Set<Integer> tableIds = findIdsByName(schemaName, name);
+        for (TableMapping mapping : mappings.values()) {
+            if (mapping.layouts().stream()
+                    .anyMatch(layout -> columnNames.containsAll(layout.shape().listNames()))) {
+                tableIds.add(mapping.tableId());
+            }
+        }
+        return tableIds;
+    }
+
+    private Set<Integer> findIdsByName(String schemaName, String name) {
+        String qualifiedName = BindingRegistry.formatName(schemaName, name);
+        Set<Integer> tableIds = new HashSet<>(catalog.bindings()
+                .findTableIds(qualifiedName, catalog.sources().keySet())
+                .values());
+        TableDefinition namesake = catalog.findTable(schemaName, name);
+        if (namesake != null) {
+            tableIds.add(namesake.schema().id());
+        }
+        catalog.bindings().origins().forEach((tableId, origin) -> {
+            if (origin.formerNames().contains(qualifiedName) && origin.findBinding(sourceId) == null) {
+                tableIds.add(tableId);
+            }
+        });
+        return tableIds;
+    }
+}

@@ -1,0 +1,44 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.TableOrigin;
+import java.util.Collection;
+
+/** Keeps queries off the snapshots at which a source's mirrored rows can differ from the source. */
+final class SnapshotGuard {
+    private final ConnectorContext context;
+
+    SnapshotGuard(ConnectorContext context) {
+        this.context = context;
+    }
+
+    /** Returns the oldest snapshot at which queries can read the source's rows of a table. */
+    long getValidFromMicros(Catalog catalog, int tableId) {
+        return catalog.bindings().getOrigin(tableId).validFromMicros().getOrDefault(context.sourceId(), Long.MIN_VALUE);
+    }
+
+    /** Makes the tables refuse the snapshots before {@code micros}. It needs the object store only if that changes anything. */
+    void raiseValidFrom(Collection<Integer> tableIds, long micros) {
+        Catalog catalog = context.catalogs().getCatalog();
+        if (tableIds.stream().anyMatch(tableId -> isValidBefore(catalog, tableId, micros))) {
+            context.catalogs().update(editor -> raiseValidFrom(editor, tableIds, micros));
+        }
+    }
+
+    void raiseValidFrom(CatalogEditor editor, Collection<Integer> tableIds, long micros) {
+        Catalog catalog = editor.getCatalog();
+        for (int tableId : tableIds) {
+            if (isValidBefore(catalog, tableId, micros)) {
+                TableOrigin.Builder origin =
+                        new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
+                origin.validFromMicros.put(context.sourceId(), micros);
+                editor.putOrigin(tableId, origin.build());
+            }
+        }
+    }
+
+    private boolean isValidBefore(Catalog catalog, int tableId, long micros) {
+        return catalog.tables().containsKey(tableId) && getValidFromMicros(catalog, tableId) < micros;
+    }
+}

@@ -1,0 +1,55 @@
+package io.livemirror.connector.postgres.source;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The command that last altered or dropped each column of a table, as its {@code pg_attribute} row records it. */
+public final class ColumnHistory {
+    /** Storing a default takes a command of its own, which changes no row. An {@code xmax} overwrites {@code cmin}. */
+    private static final String QUERY = """
+            SELECT attnum, attname, attisdropped, a.xmin::text::int8, a.xmax::text = '0',
+                   a.cmin::text::int8 - (SELECT count(*) FROM pg_attrdef f WHERE (adrelid, adnum) = (attrelid, attnum)
+                       AND f.xmin = a.xmin AND f.xmax::text = '0' AND f.cmin::text::int8 = a.cmin::text::int8 - 1)
+            FROM pg_attribute a WHERE attrelid = ?::int4::oid AND attnum > 0""";
+
+    /** After a drop, one command gives another column the name, one writes rows, and one renames that column. */
+    private static final int MIN_NAME_REUSE_COMMAND_COUNT = 3;
+
+    private record Command(int number, String name, boolean isDrop, long xid, boolean hasCommandId, long commandId) {}
+
+    private final Map<Integer, Command> commandsByNumber;
+
+    private ColumnHistory(Map<Integer, Command> commandsByNumber) {
+        this.commandsByNumber = commandsByNumber;
+    }
+
+    public static ColumnHistory read(SourceConnection connection, int tableOid) throws SQLException {
+        List<Command> commands = connection.queryRows(
+                QUERY,
+                row -> new Command(
+                        row.getInt(1),
+                        row.getString(2),
+                        row.getBoolean(3),
+                        row.getLong(4),
+                        row.getBoolean(5),
+                        row.getLong(6)),
+                tableOid);
+        return new ColumnHistory(commands.stream().collect(Collectors.toMap(Command::number, command -> command)));
+    }
+
+    /** Returns whether {@code column} has had its name in every change of rows since the drop of {@code droppedNumber}. */
+    public boolean hasKeptNameSinceDrop(PublishedColumn column, int droppedNumber) {
+        Command drop = commandsByNumber.get(droppedNumber);
+        Command last = commandsByNumber.get(column.number());
+        return drop != null
+                && last != null
+                && drop.isDrop
+                && last.name.equals(column.name())
+                && drop.xid == last.xid
+                && drop.hasCommandId
+                && last.hasCommandId
+                && last.commandId - drop.commandId < MIN_NAME_REUSE_COMMAND_COUNT;
+    }
+}

@@ -1,0 +1,325 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.fixture.Waits;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The connector knows only that DDL has committed between two readings of the catalog. Locks and settings fix each race. */
+class DdlPositionTest extends MirrorTestBase {
+    private static final String CREATE_PARTITION = "CREATE TABLE event_1 PARTITION OF event FOR VALUES FROM (0) TO (100)";
+    private static final String CREATE_EVENTS = """
+            CREATE TABLE event (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id); %s;
+            CREATE TABLE event_2 PARTITION OF event FOR VALUES FROM (100) TO (200);
+            CREATE TABLE archive (id int PRIMARY KEY, amount int);
+            INSERT INTO event VALUES (1, 10), (2, 20), (101, 30);""".formatted(CREATE_PARTITION);
+    private static final String ARCHIVE_PARTITION = "INSERT INTO archive TABLE event_1; DROP TABLE event_1";
+    private static final String ALL_EVENTS = "SELECT 'event', * FROM event UNION ALL SELECT 'archive', * FROM archive";
+    private static final String CREATE_BULK = "CREATE TABLE bulk (id serial PRIMARY KEY, body text)";
+    private static final String EVENTS_AND_BULK = ALL_EVENTS + " UNION ALL SELECT body, id, id FROM bulk";
+
+    /** Its commit ends a batch. */
+    private static final String INSERT_BULK = "INSERT INTO bulk (body) SELECT repeat('x', 1000) FROM generate_series(1, 600)";
+
+    private static final String CREATE_ITEMS =
+            "CREATE TABLE item (id int PRIMARY KEY, amount int); INSERT INTO item VALUES (1, 10)";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void partitionThatIsCreatedAgainDuringAReadingKeepsItsRows(boolean isViaRoot) throws Exception {
+        mirrorTables(CREATE_EVENTS + formatViaRoot(isViaRoot), "TABLE event");
+        // A reading locks pg_range after it has taken its snapshot.
+        try (Connection blocker = lockCatalog("pg_range")) {
+            shard.execute("DROP TABLE event_1");
+            waitForBlockedReading();
+            shard.execute(CREATE_PARTITION, "INSERT INTO event VALUES (1, 11), (3, 33)");
+            Sql.execute(blocker, "ROLLBACK");
+        }
+        assertEqualAfterLoad(shard, "TABLE event");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ARCHIVE_PARTITION,
+                "INSERT INTO archive TABLE event_1; TRUNCATE event_1",
+                "INSERT INTO archive VALUES (5, 5); ALTER TABLE event ALTER amount TYPE int USING -amount",
+                "ALTER TABLE event DROP amount, ADD total int DEFAULT 1; UPDATE event SET total = 2"
+            })
+    void noSnapshotAroundDdlHasAPartOfIt(String script) throws Exception {
+        mirrorTables(CREATE_EVENTS, ALL_EVENTS);
+        assertEachSnapshot(ALL_EVENTS, "UPDATE event SET amount = amount + 1", script);
+    }
+
+    @Test
+    void snapshotWithATransientPartitionIsNotAnsweredWithoutIt() throws Exception {
+        mirrorTables(CREATE_EVENTS + formatViaRoot(false), "TABLE event");
+        assertEachSnapshot(
+                "TABLE event",
+                "CREATE TABLE event_3 PARTITION OF event FOR VALUES FROM (200) TO (300); INSERT INTO event VALUES (201, 1)",
+                "DROP TABLE event_3");
+    }
+
+    @Test
+    void ddlThatInvalidatesNoPublishedTableIsInTheNextSnapshot() throws Exception {
+        Shard other = createShard();
+        other.execute(CREATE_ITEMS);
+        cluster.execute(other.formatCreateSource());
+        mirrorTables("""
+                DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLES IN SCHEMA public;
+                CREATE TYPE size AS (width int); CREATE TABLE box (id int PRIMARY KEY, s size); INSERT INTO box VALUES (1, ROW(2));
+                CREATE SCHEMA staging; SET search_path = staging;""" + CREATE_ITEMS, "TABLE box");
+        assertEachSnapshot("TABLE box", "ALTER TYPE size ADD ATTRIBUTE height int");
+        shard.execute("ALTER TABLE staging.item SET SCHEMA public");
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    /** The table is altered after the session's first reading, and a batch ends before any heartbeat follows. */
+    @Test
+    void batchBetweenHeartbeatsDoesNotPassDdl() throws Exception {
+        shard.execute(CREATE_EVENTS + CREATE_BULK);
+        cluster.execute(shard.formatCreateSource() + " WITH (heartbeat_interval_ms = 1000)");
+        assertEqualAfterLoad(shard, EVENTS_AND_BULK);
+        shard.execute(INSERT_BULK, "INSERT INTO archive VALUES (-1, 0)");
+        assertEqualNow(shard, ALL_EVENTS);
+        Map<String, List<String>> expectedRows = new LinkedHashMap<>();
+        cluster.execute("CREATE SOURCE idle");
+        for (String script : List.of(ARCHIVE_PARTITION, INSERT_BULK, INSERT_BULK)) {
+            shard.execute(script);
+            expectedRows.put(readClock(), shard.queryRows(ALL_EVENTS));
+        }
+        assertSnapshots(ALL_EVENTS, expectedRows);
+    }
+
+    @Test
+    void commitThatWaitsForAStandbyIsMirroredUnlessItHasDdl() throws Exception {
+        mirrorTables(CREATE_EVENTS, ALL_EVENTS);
+        shard.execute("INSERT INTO archive VALUES (-1, 0)");
+        assertEqualNow(shard, ALL_EVENTS);
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            try {
+                setParameter("synchronous_standby_names", "absent");
+                startWaitingCommit(executor, "INSERT INTO archive VALUES (-2, 0)", 1);
+                assertThat(queryMirror(shard, "SELECT count(*) FROM archive")).containsExactly("2");
+
+                startWaitingCommit(executor, ARCHIVE_PARTITION, 2);
+                assertThatThrownBy(() -> cluster.execute(
+                                shard.formatBarrier() + "; SET statement_timeout = '1s'; " + ALL_EVENTS))
+                        .hasMessageContaining("statement timeout");
+            } finally {
+                setParameter("synchronous_standby_names", "");
+            }
+        }
+        assertEqualNow(shard, ALL_EVENTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE item DROP amount; ALTER TABLE item ADD amount int; UPDATE item SET amount = 100; ALTER TABLE item ADD note text",
+                "ALTER TABLE item DROP amount, ADD amount int; UPDATE item SET amount = 100; ALTER TABLE item RENAME amount TO total",
+                """
+        DO $$ BEGIN ALTER TABLE item DROP amount, ADD amount int DEFAULT 1; UPDATE item SET amount = 100;
+        ALTER TABLE item RENAME amount TO total; EXCEPTION WHEN division_by_zero THEN END $$"""
+            })
+    void replacedColumnKeepsItsValuesThroughMoreDdl(String script) throws Exception {
+        mirrorTables(CREATE_ITEMS, "TABLE item");
+        shard.execute(script);
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    @Test
+    void columnsThatShiftUnderTheSameNamesKeepTheirValues() throws Exception {
+        mirrorTables(CREATE_ITEMS + "; ALTER TABLE item ADD total int", "TABLE item");
+        shard.execute("""
+                ALTER TABLE item DROP amount; ALTER TABLE item RENAME total TO amount; ALTER TABLE item ADD total int;
+                UPDATE item SET amount = 1, total = 2; ALTER TABLE item DROP total""");
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"level, '%s'", "level[], '{low,%s}'", "reading, '(%s)'"})
+    void enumLabelThatIsUsedAndRenamedBetweenReadingsHasItsNewText(String typeAndValue) throws Exception {
+        String[] parts = typeAndValue.split(", ", 2);
+        mirrorTables(
+                "CREATE TYPE level AS ENUM ('low'); CREATE TYPE reading AS (l level); CREATE TABLE item (id int PRIMARY KEY, v %s)"
+                        .formatted(parts[0]),
+                "TABLE item");
+        // In the second round, a new value takes the former label.
+        for (String lastStep : List.of("SELECT", "ALTER TYPE level ADD VALUE 'typo'")) {
+            runWithoutReadings(() -> shard.execute(
+                    "ALTER TYPE level ADD VALUE 'typo'",
+                    "INSERT INTO item VALUES (%d, %s)".formatted(lastStep.length(), parts[1].formatted("typo")),
+                    "ALTER TYPE level RENAME VALUE 'typo' TO 'high_%d'".formatted(lastStep.length()),
+                    lastStep));
+            assertEqualAfterLoad(shard, "SELECT id, v::text FROM item");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FULL", "USING INDEX by_amount"})
+    void keysThatRepeatWithoutTheIdentityIndexAreReloaded(String identity) throws Exception {
+        String addKey = "CREATE UNIQUE INDEX by_id ON item (id); ALTER TABLE item REPLICA IDENTITY USING INDEX by_id";
+        mirrorTables("""
+                CREATE TABLE item (id int NOT NULL, amount int NOT NULL); CREATE UNIQUE INDEX by_amount ON item (id, amount);
+                INSERT INTO item SELECT i, i FROM generate_series(1, 5) i;""" + addKey, "TABLE item");
+        shard.execute("REINDEX INDEX CONCURRENTLY by_id", "UPDATE item SET amount = 0 WHERE id = 1");
+        assertEqualNow(shard, "TABLE item");
+        shard.execute("ALTER TABLE item REPLICA IDENTITY %s; DROP INDEX by_id; UPDATE item SET id = id + 1; %s"
+                .formatted(identity, addKey));
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    /** The copy is a standby that lags. The mirror reads the DDL, and saves a position that the copy has. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE event_1", "ALTER TABLE event DROP amount"})
+    void ddlThatTheServerLosesIsUndone(String ddl) throws Exception {
+        mirrorTables(
+                CREATE_EVENTS + CREATE_BULK + "; CREATE TABLE pause (id int PRIMARY KEY, d regdictionary)",
+                EVENTS_AND_BULK + " UNION ALL SELECT '', id, id FROM pause");
+        cluster.getProcesses().kill();
+        String barrier = shard.formatBarrier();
+        shard.execute(INSERT_BULK, "INSERT INTO pause VALUES (1, 'simple')");
+        postgres.saveCopy();
+        shard.execute(ddl);
+        // The WAL sender stops at the row of pause, whose text is in this catalog.
+        try (Connection _ = lockCatalog("pg_ts_dict")) {
+            cluster.startStoppedNodes();
+            waitUntil(() -> cluster.execute(barrier + "; TABLE archive"));
+            postgres.restoreCopy();
+        }
+        assertEqualAfterLoad(shard, "TABLE event");
+    }
+
+    @Test
+    void tableThatIsNewToAReloadingSourceIsRefused() throws Exception {
+        Shard other = createShard();
+        cluster.execute(other.formatCreateSource());
+        mirrorTables(CREATE_EVENTS, "TABLE event");
+        allowConnections(shard, false);
+        try (Connection connection = postgres.connect()) {
+            waitUntil(() -> Sql.execute(
+                    connection,
+                    "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = '%s'"
+                            .formatted(shard.name())));
+        }
+        allowConnections(shard, true);
+        shard.execute(CREATE_ITEMS);
+        other.execute(CREATE_ITEMS);
+        waitUntilEqual(other, "TABLE item");
+        try (Connection writer = shard.connect()) {
+            // A new slot waits for this transaction.
+            Sql.execute(writer, "BEGIN; SELECT pg_current_xact_id()");
+            String barrier = shard.formatBarrier();
+            cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
+            waitUntil(() -> cluster.execute(barrier + "; SELECT snapshot_timestamp()"));
+            assertThatThrownBy(() -> cluster.execute(barrier + "; TABLE item")).hasMessageContaining("is incomplete");
+        }
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    private void mirrorTables(String script, String query) throws Exception {
+        shard.execute(script);
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, query);
+    }
+
+    /** Runs {@code scripts} between two readings, and checks the snapshots before and after each. */
+    private void assertEachSnapshot(String query, String... scripts) throws Exception {
+        Map<String, List<String>> expectedRows = new LinkedHashMap<>();
+        cluster.execute("CREATE SOURCE idle");
+        runWithoutReadings(() -> {
+            expectedRows.put(readClock(), shard.queryRows(query));
+            for (String script : scripts) {
+                shard.execute(script);
+                expectedRows.put(readClock(), shard.queryRows(query));
+            }
+        });
+        assertSnapshots(query, expectedRows);
+    }
+
+    /** The source {@code idle} has no watermark, so it has kept each snapshot since its creation readable. */
+    private void assertSnapshots(String query, Map<String, List<String>> expectedRows) throws Exception {
+        assertEqualAfterLoad(shard, query);
+        try (Connection reader = cluster.connect(1)) {
+            Sql.execute(reader, "SET snapshot_sources = " + shard.name());
+            for (Map.Entry<String, List<String>> expected : expectedRows.entrySet()) {
+                Sql.execute(reader, "SET as_of_timestamp = '" + expected.getKey() + "'");
+                try {
+                    assertThat(Sql.queryRows(reader, query)).containsExactlyInAnyOrderElementsOf(expected.getValue());
+                } catch (SQLException exception) {
+                    assertThat(exception.getMessage()).contains("is incomplete");
+                }
+            }
+        }
+        cluster.execute("DROP SOURCE idle");
+    }
+
+    private void runWithoutReadings(Waits.Assertion action) throws Exception {
+        try (Connection blocker = lockCatalog("pg_ts_config")) {
+            waitForBlockedReading();
+            action.check();
+            Sql.execute(blocker, "ROLLBACK");
+        }
+    }
+
+    private Connection lockCatalog(String name) throws SQLException {
+        Connection connection = shard.connect();
+        Sql.execute(connection, "BEGIN; LOCK " + name);
+        return connection;
+    }
+
+    private void waitForBlockedReading() {
+        waitUntil(() -> assertThat(shard.queryRows(
+                        "SELECT 1 FROM pg_stat_activity WHERE application_name = 'livemirror' AND wait_event = 'relation'"))
+                .isNotEmpty());
+    }
+
+    private void startWaitingCommit(ExecutorService executor, String script, int waitingCount) {
+        var _ = executor.submit(() -> {
+            shard.execute(script);
+            return null;
+        });
+        waitUntil(() -> assertThat(shard.queryRows("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
+                .hasSize(waitingCount));
+    }
+
+    private String readClock() throws SQLException {
+        return shard.queryRows("SELECT clock_timestamp()").getFirst();
+    }
+
+    private void setParameter(String name, String value) throws SQLException {
+        shard.execute("ALTER SYSTEM SET %s = '%s'".formatted(name, value), "SELECT pg_reload_conf()");
+        waitUntil(() -> assertThat(shard.queryRows("SHOW " + name)).containsExactly(value));
+        // The checkpointer tells the other processes whether a synchronous standby is required.
+        shard.execute("CHECKPOINT");
+    }
+
+    private static void allowConnections(Shard source, boolean isAllowed) throws SQLException {
+        try (Connection connection = postgres.connect()) {
+            Sql.execute(connection, "ALTER DATABASE %s ALLOW_CONNECTIONS %s".formatted(source.name(), isAllowed));
+            if (!isAllowed) {
+                Sql.execute(
+                        connection,
+                        "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE datname = '%s'"
+                                .formatted(source.name()));
+            }
+        }
+    }
+
+    private static String formatViaRoot(boolean isViaRoot) {
+        return "ALTER PUBLICATION mirror SET (publish_via_partition_root = %s)".formatted(isViaRoot);
+    }
+}
