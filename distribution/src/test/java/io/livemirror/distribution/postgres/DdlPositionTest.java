@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The connector knows only that DDL has committed between two readings of the catalog. Locks and settings fix each race. */
 class DdlPositionTest extends MirrorTestBase {
-    private static final String CREATE_PARTITION = "CREATE TABLE event_1 PARTITION OF event FOR VALUES FROM (0) TO (100)";
+    private static final String CREATE_PARTITION =
+            "CREATE TABLE event_1 PARTITION OF event FOR VALUES FROM (0) TO (100)";
     private static final String CREATE_EVENTS = """
             CREATE TABLE event (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id); %s;
             CREATE TABLE event_2 PARTITION OF event FOR VALUES FROM (100) TO (200);
@@ -31,7 +32,8 @@ class DdlPositionTest extends MirrorTestBase {
     private static final String EVENTS_AND_BULK = ALL_EVENTS + " UNION ALL SELECT body, id, id FROM bulk";
 
     /** Its commit ends a batch. */
-    private static final String INSERT_BULK = "INSERT INTO bulk (body) SELECT repeat('x', 1000) FROM generate_series(1, 600)";
+    private static final String INSERT_BULK =
+            "INSERT INTO bulk (body) SELECT repeat('x', 1000) FROM generate_series(1, 600)";
 
     private static final String CREATE_ITEMS =
             "CREATE TABLE item (id int PRIMARY KEY, amount int); INSERT INTO item VALUES (1, 10)";
@@ -60,6 +62,9 @@ class DdlPositionTest extends MirrorTestBase {
             })
     void noSnapshotAroundDdlHasAPartOfIt(String script) throws Exception {
         mirrorTables(CREATE_EVENTS, ALL_EVENTS);
+        // A Relation message would force a reading, so both tables have sent theirs before.
+        shard.execute("UPDATE event SET amount = amount + 1; INSERT INTO archive VALUES (-1, 0)");
+        assertEqualNow(shard, ALL_EVENTS);
         assertEachSnapshot(ALL_EVENTS, "UPDATE event SET amount = amount + 1", script);
     }
 
@@ -282,8 +287,9 @@ class DdlPositionTest extends MirrorTestBase {
     }
 
     private void waitForBlockedReading() {
-        waitUntil(() -> assertThat(shard.queryRows(
-                        "SELECT 1 FROM pg_stat_activity WHERE application_name = 'livemirror' AND wait_event = 'relation'"))
+        waitUntil(() -> assertThat(
+                        shard.queryRows(
+                                "SELECT 1 FROM pg_stat_activity WHERE application_name = 'livemirror' AND wait_event = 'relation'"))
                 .isNotEmpty());
     }
 

@@ -81,12 +81,8 @@ public class ChangeBatchBuilder {
             flush();
             firstSequence = sequence;
         }
-        if (transactionCount == commitTimestamps.length) {
-            commitTimestamps = Arrays.copyOf(commitTimestamps, 2 * transactionCount);
-        }
-        commitTimestamps[transactionCount++] = commitTimestampMicros;
         transactionStartBytes = decodedBytes;
-        decodedBytes += 2 * Long.BYTES;
+        addTransaction(commitTimestampMicros);
         isInTransaction = true;
     }
 
@@ -144,6 +140,22 @@ public class ChangeBatchBuilder {
         }
     }
 
+    /**
+     * Commits an empty transaction with the open one's sequence and timestamp, and gives the open one the next sequence.
+     * The watermark then advances to just before that timestamp. Returns false if a part of the open one was emitted.
+     */
+    public final boolean insertEmptyTransaction() {
+        checkInTransaction(true, "an empty transaction");
+        if (fragmentIndex > 0 && transactionCount == 1) {
+            return false;
+        }
+        changedTables.forEach(table -> table.renumberTransaction(transactionCount - 1));
+        addTransaction(commitTimestamps[transactionCount - 1]);
+        transactionStartBytes += 2 * Long.BYTES;
+        hasUnflushedRecords = true;
+        return true;
+    }
+
     /** Discards the open transaction. */
     public final void rollback() {
         checkInTransaction(true, "rollback");
@@ -192,6 +204,14 @@ public class ChangeBatchBuilder {
 
     /** Called when a rollback discards a transaction of which a part was emitted. */
     protected void abandonEmittedFragments() {}
+
+    private void addTransaction(long commitTimestampMicros) {
+        if (transactionCount == commitTimestamps.length) {
+            commitTimestamps = Arrays.copyOf(commitTimestamps, 2 * transactionCount);
+        }
+        commitTimestamps[transactionCount++] = commitTimestampMicros;
+        decodedBytes += 2 * Long.BYTES;
+    }
 
     private void appendOperation(TableSchema schema, byte operation) {
         TableBuffer table = prepareTable(schema);

@@ -100,6 +100,13 @@ final class TableBuffer {
         }
     }
 
+    /** Gives the changes of the last transaction, {@code transactionIndex}, to the next one. */
+    void renumberTransaction(int transactionIndex) {
+        for (int index = changeCount - 1; index >= 0 && transactionIndexes[index] == transactionIndex; index--) {
+            transactionIndexes[index]++;
+        }
+    }
+
     void removeLastChange() {
         byte operation = (byte) operations[--changeCount];
         if (Operation.hasRow(operation)) {

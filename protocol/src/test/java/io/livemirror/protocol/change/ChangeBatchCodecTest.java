@@ -60,6 +60,25 @@ class ChangeBatchCodecTest {
     }
 
     @Test
+    void emptyTransactionPrecedesAnOpenOneUntilThatIsEmitted() {
+        builder.beginTransaction(1, 100);
+        builder.insert(createRow("1", "a", null));
+        builder.commit();
+        builder.beginTransaction(2, 200);
+        builder.insert(createRow("2", "b", null));
+        assertThat(builder.insertEmptyTransaction()).isTrue();
+        builder.flush();
+        assertThat(builder.insertEmptyTransaction()).isFalse();
+        builder.insert(createRow("3", "c", null));
+        builder.commit();
+        builder.flush();
+
+        assertThat(describeAll(TABLE)).containsExactly("1 op0 1|a|1.50", "3 op0 2|b|1.50", "3 op0 3|c|1.50");
+        assertThat(decode(batches.getFirst(), TABLE).header().commitTimestamps())
+                .containsExactly(100, 200, 200);
+    }
+
+    @Test
     void randomTransactionsSurviveSplitsAndRollbacks() {
         Random random = new Random(1);
         List<String> expected = new ArrayList<>();

@@ -79,7 +79,6 @@ final class FollowedTables {
     private volatile long heartbeatMicros;
     private long streamLsn;
     private long heartbeatLsn = -1;
-    private long transactionMicros;
     private long latestMicros;
     /** No lower than the timestamp of any committed transaction. */
     private long committedMicros;
@@ -182,7 +181,6 @@ final class FollowedTables {
     /** Prepares for the transaction or the heartbeat at {@code lsn} with the timestamp {@code micros}. */
     void advanceTo(long lsn, long micros) {
         streamLsn = lsn;
-        transactionMicros = micros;
         if (lsn >= nextPurgeLsn) {
             tablesByName.values().stream()
                     .filter(table -> !table.mapping.purges().isEmpty())
@@ -211,12 +209,11 @@ final class FollowedTables {
         if (table.changeLsn <= heartbeatLsn) {
             return true;
         }
-        if (log.isInTransaction() && (table.changeLsn > streamLsn || committedMicros >= transactionMicros)) {
-            return false;
-        }
         if (log.isInTransaction()) {
-            // The start of a transaction advances the watermark to just before its timestamp.
-            log.getTransaction().flush();
+            if (table.changeLsn > streamLsn
+                    || (committedMicros > heartbeatMicros && !log.advanceWatermarkInTransaction(committedMicros))) {
+                return false;
+            }
             heartbeatMicros = Math.max(heartbeatMicros, committedMicros);
         } else if (committedMicros > heartbeatMicros) {
             advanceWatermark(committedMicros);

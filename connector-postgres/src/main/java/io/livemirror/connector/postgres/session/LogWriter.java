@@ -46,6 +46,7 @@ final class LogWriter implements IngestListener, AutoCloseable {
     private Runnable batchGuard = () -> {};
     private long sequence;
     private long timestampMicros;
+    private long transactionMicros;
 
     /** {@code endListener} receives the log's rejection, or null when this node stops leading. It must not block. */
     LogWriter(IngestService log, int sourceId, Consumer<@Nullable LivemirrorException> endListener) {
@@ -100,8 +101,19 @@ final class LogWriter implements IngestListener, AutoCloseable {
     ChangeBatchBuilder getTransaction() {
         if (!builder.isInTransaction()) {
             builder.beginTransaction(++sequence, timestampMicros);
+            transactionMicros = timestampMicros;
         }
         return builder;
+    }
+
+    /** Advances the watermark to {@code micros} inside a transaction, where no heartbeat can. Returns whether that is possible. */
+    boolean advanceWatermarkInTransaction(long micros) {
+        if (micros >= transactionMicros || !builder.insertEmptyTransaction()) {
+            return false;
+        }
+        sequence++;
+        builder.flush();
+        return true;
     }
 
     /** Commits the transaction, if one was begun. */
