@@ -7,6 +7,7 @@ import io.livemirror.core.type.EnumType;
 import io.livemirror.core.type.MoneyFormat;
 import io.livemirror.core.type.OpaqueType;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,13 +44,18 @@ public final class ColumnTypeMerger {
                     SqlState.DATATYPE_MISMATCH,
                     "a money column has another type or format on another source; give all sources the same type and lc_monetary");
         }
-        if (first.details() instanceof EnumType definition
-                && types.stream().allMatch(type -> type.details() instanceof EnumType && type.kind() == first.kind())) {
-            List<String> labels = mergeLabels(types.stream()
-                    .map(type -> ((EnumType) Objects.requireNonNull(type.details())).getLabels())
-                    .toList());
+        if (types.stream().allMatch(type -> type.details() instanceof EnumType && type.kind() == first.kind())) {
+            // Each source lists its own type first, and all must reach the same result, or they alter the column in
+            // turns.
+            List<EnumType> definitions = types.stream()
+                    .map(type -> (EnumType) Objects.requireNonNull(type.details()))
+                    .sorted(Comparator.comparing(EnumType::sqlName)
+                            .thenComparing(type -> type.getLabels().toString()))
+                    .toList();
+            List<String> labels =
+                    mergeLabels(definitions.stream().map(EnumType::getLabels).toList());
             if (labels != null) {
-                return first.withDetails(definition.withLabels(labels));
+                return first.withDetails(definitions.getFirst().withLabels(labels));
             }
         }
         return OpaqueType.createUnnamed(types.stream()

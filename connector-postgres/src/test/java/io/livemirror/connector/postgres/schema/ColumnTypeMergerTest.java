@@ -18,6 +18,12 @@ class ColumnTypeMergerTest {
     }
 
     @Test
+    void everySourceReachesTheSameOrder() {
+        assertThat(mergeTypes(createEnum("tiny", "large"), createEnum("small", "large")))
+                .isEqualTo(mergeTypes(createEnum("small", "large"), createEnum("tiny", "large")));
+    }
+
+    @Test
     void disagreementIsOpaqueUntilItEnds() {
         DataType merged = mergeTypes(createEnum("a", "b"), createEnum("b", "a"));
         assertThat(merged.kind()).isEqualTo(TypeKind.OPAQUE);
