@@ -29,7 +29,7 @@ public interface WatermarkView {
 
     /**
      * Returns an upper bound, at the time of this call, on the lag of a snapshot at {@code snapshotMicros} over
-     * {@code sourceIds}. It is 0 if they are all finished. It is at least the most advanced source clock minus the
+     * {@code sourceIds}. It is 0 if they are all finished, and the snapshot has their last transactions. It is at least the most advanced source clock minus the
      * snapshot, the monotonic age of the oldest saved entry that the snapshot excludes, and the monotonic age of each
      * unfinished source's last contact. Excluded entries below both the horizon and their source's watermark count only
      * by their timestamps.

@@ -78,7 +78,7 @@ final class ImmutableView implements WatermarkView {
             if (source == null) {
                 return new Lag(Long.MAX_VALUE, sourceId, 0, sourceId);
             }
-            if (source.watermark().finished()) {
+            if (source.watermark().finished() && source.watermark().commitMicros() <= snapshotMicros) {
                 continue;
             }
             long silenceMicros = steadyMicros - source.contactMicros();
@@ -89,7 +89,7 @@ final class ImmutableView implements WatermarkView {
                 highestProvenMicros = provenMicros;
                 mostAdvancedSourceId = sourceId;
             }
-            if (source.watermark().watermarkMicros() < lowestWatermarkMicros) {
+            if (slowestSourceId == 0 || source.watermark().watermarkMicros() < lowestWatermarkMicros) {
                 lowestWatermarkMicros = source.watermark().watermarkMicros();
                 slowestSourceId = sourceId;
             }

@@ -154,7 +154,7 @@ final class SourceReports {
                     error);
         }
         long watermarkMicros = highestServing.progress().watermarkMicros();
-        long lagMicros = watermarkMicros == SourceWatermark.NO_WATERMARK
+        long lagMicros = watermarkMicros == SourceWatermark.NO_WATERMARK || highestServing.finished()
                 ? 0
                 : view.computeLag(new int[] {sourceId}, watermarkMicros).lagMicros();
         return new SourceStatus(
