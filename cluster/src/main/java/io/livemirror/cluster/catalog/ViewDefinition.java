@@ -1,11 +1,15 @@
 package io.livemirror.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.livemirror.core.schema.ViewBinding;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named query.
  *
  * @param referencedRelationIds the tables and views that the query reads
+ * @param binding is null below feature level 2. The names in the text are then resolved at each use.
  */
 public record ViewDefinition(
         int id,
@@ -13,13 +17,29 @@ public record ViewDefinition(
         String name,
         List<String> columnNames,
         String queryText,
-        List<Integer> referencedRelationIds) {
+        List<Integer> referencedRelationIds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewBinding binding) {
     public ViewDefinition {
         columnNames = List.copyOf(columnNames);
         referencedRelationIds = List.copyOf(referencedRelationIds);
     }
 
+    public ViewDefinition(
+            int id,
+            String schemaName,
+            String name,
+            List<String> columnNames,
+            String queryText,
+            List<Integer> referencedRelationIds) {
+        this(id, schemaName, name, columnNames, queryText, referencedRelationIds, null);
+    }
+
+    public ViewDefinition withBinding(@Nullable ViewBinding newBinding) {
+        return new ViewDefinition(id, schemaName, name, columnNames, queryText, referencedRelationIds, newBinding);
+    }
+
+    /** Each of {@code relationIds} takes the place of the one at its index. */
     public ViewDefinition withReferencedRelationIds(List<Integer> relationIds) {
-        return new ViewDefinition(id, schemaName, name, columnNames, queryText, relationIds);
+        return new ViewDefinition(id, schemaName, name, columnNames, queryText, relationIds, binding);
     }
 }

@@ -82,7 +82,7 @@ public final class DefinitionCompiler {
         return switch (statement) {
             case CreateTable create -> tables.compileCreate(create);
             case AlterTable alter -> tables.compileAlter(alter);
-            case CreateView create -> ViewStatements.compileCreate(create, searchPath);
+            case CreateView create -> ViewStatements.compileCreate(create, searchPath, context);
             case CreateSchema create -> compileCreateSchema(create);
             case Drop drop -> DropStatements.compileDrop(drop, searchPath, role.name());
             case CreateSource create -> sources.compileCreate(create, catalog);

@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.DefinitionStatement.ActivateSource;
@@ -138,6 +139,14 @@ public final class StatementTargets {
         }
         view.referencedRelationIds().forEach(this::addRelation);
         view.columnNames().forEach(name -> addObject("column", name, UNCOMMITTED_ID));
+        ViewBinding binding = view.binding();
+        for (ViewBinding.Reference reference :
+                binding == null ? List.<ViewBinding.Reference>of() : binding.references()) {
+            reference
+                    .columns()
+                    .forEach(column -> addColumn(
+                            view.referencedRelationIds().get(reference.relationIndex()), column.id(), column.name()));
+        }
     }
 
     /** These include what CASCADE has dropped. */

@@ -4,14 +4,29 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.schema.ViewBinding;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.definition.relation.ViewBindings;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.sql.ast.DefinitionStatement.CreateView;
+import io.livemirror.sql.planner.PlannedQuery;
 import io.livemirror.sql.relation.Relation.Column;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** CREATE VIEW, and the protection of views against changes to what they read. */
 final class ViewStatements {
@@ -20,7 +35,9 @@ final class ViewStatements {
 
     private ViewStatements() {}
 
-    static CatalogChange compileCreate(CreateView create, SearchPath searchPath) {
+    static CatalogChange compileCreate(CreateView create, SearchPath searchPath, EvaluationContext context) {
+        ViewBinding binding =
+                new ViewBinding(context.getTimeZone().getId(), context.getTransactionTimestampMicros(), List.of());
         return new CatalogChange("CREATE VIEW", (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
             String schemaName = CatalogObjects.resolveCreationSchema(catalog, searchPath, create.name());
@@ -39,7 +56,8 @@ final class ViewStatements {
                     name,
                     resolveColumnNames(create.columnNames(), body.columns()),
                     create.queryText(),
-                    body.relationIds());
+                    body.relationIds(),
+                    catalog.features().hasLevel2() ? binding.withReferences(body.references()) : null);
             editor.putView(view);
             checkTotalLength(editor.getCatalog());
             if (replaced != null) {
@@ -63,25 +81,100 @@ final class ViewStatements {
         return List.copyOf(dependents.values());
     }
 
-    /** A view is stored as text, so a change to {@code relationId} must leave the meaning of that text as it was. */
+    /** Fails unless a change to {@code relationId} leaves the answer and the text of each working view as they were. */
     static void requireUnchangedViews(Catalog before, Catalog after, int relationId) {
         for (ViewDefinition view : listDependentViews(before, relationId)) {
-            List<Column> previousColumns = CatalogLookup.bindQueryColumns(before, view);
+            PlannedQuery previous = tryPlan(() -> CatalogLookup.planView(before, view));
             String cause;
             try {
-                if (startsWith(
-                        CatalogLookup.bindQueryColumns(after, view),
-                        previousColumns.subList(0, view.columnNames().size()))) {
-                    continue;
-                }
-                cause = "its columns would change";
+                cause = previous == null ? null : findChange(before, after, view, previous);
             } catch (LivemirrorException exception) {
-                cause = exception.getMessage();
+                cause = exception.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+                        ? "it uses a column that would be dropped or retyped"
+                        : exception.getMessage();
             }
-            throw new LivemirrorException(
-                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                    "view \"%s\" depends on the previous definition (%s); drop the view first"
-                            .formatted(view.name(), cause));
+            if (cause != null) {
+                throw new LivemirrorException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "view \"%s\" depends on the previous definition (%s); drop the view first"
+                                .formatted(view.name(), cause));
+            }
+        }
+    }
+
+    private static @Nullable String findChange(
+            Catalog before, Catalog after, ViewDefinition view, PlannedQuery previous) {
+        ViewDefinition bound = ViewBindings.bindView(before, view);
+        PlannedQuery current = CatalogLookup.planView(after, bound);
+        // A source's DDL can have outdated the text already.
+        List<Column> textColumns = tryPlan(() -> CatalogLookup.bindQueryColumns(before, view));
+        if (!current.columns().equals(previous.columns())
+                || (textColumns != null
+                        && !startsWith(
+                                CatalogLookup.bindQueryColumns(after, view),
+                                textColumns.stream()
+                                        .limit(view.columnNames().size())
+                                        .toList()))) {
+            return "its columns would change";
+        }
+        if (view.binding() == null
+                && !normalizeScans(CatalogLookup.planView(after, view).plan(), after)
+                        .equals(normalizeScans(current.plan(), after))) {
+            return "a name in it would mean another column or table";
+        }
+        return changesScannedValues(previous, after) ? "a column that it uses would have other values" : null;
+    }
+
+    /** Removes from the scans' tables the dropped columns that a binding adds. */
+    private static PlanNode normalizeScans(PlanNode node, Catalog catalog) {
+        return node instanceof PlanNode.TableScan scan
+                ? new PlanNode.TableScan(
+                        Objects.requireNonNull(catalog.tables().get(scan.table().id()))
+                                .schema(),
+                        scan.columnIds(),
+                        scan.outputColumnCount(),
+                        scan.filter())
+                : new PlanRewriter(input -> normalizeScans(input, catalog), UnaryOperator.identity()).rewriteNode(node);
+    }
+
+    /** A wider scale or floating-point type changes the text of a value, and the results of arithmetic. */
+    private static boolean changesScannedValues(PlannedQuery previous, Catalog after) {
+        List<PlanNode.TableScan> scans = new ArrayList<>();
+        PlanNodes.visitNodes(previous.plan(), node -> {
+            if (node instanceof PlanNode.TableScan scan) {
+                scans.add(scan);
+            }
+        });
+        for (PlanNode.TableScan scan : scans) {
+            TableSchema altered = Objects.requireNonNull(
+                            after.tables().get(scan.table().id()))
+                    .schema();
+            for (ColumnSchema column : scan.table().columns()) {
+                int index = altered.findColumnIndex(column.id());
+                if (scan.columnIds().contains(column.id()) && index >= 0) {
+                    DataType from = column.type();
+                    DataType to = altered.columns().get(index).type();
+                    if (from.kind() == TypeKind.NUMERIC
+                            ? to.precision() != DataType.UNSPECIFIED && from.scale() != to.scale()
+                            : from.kind().isFloatingPoint() && from.kind() != to.kind()) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns null if a name or a type in the view is no longer valid. */
+    private static <T> @Nullable T tryPlan(Supplier<T> planner) {
+        try {
+            return planner.get();
+        } catch (LivemirrorException exception) {
+            String code = exception.getSqlState().getCode();
+            if (code.startsWith("53") || code.startsWith("57")) {
+                throw exception; // The statement is out of memory, or has been canceled.
+            }
+            return null;
         }
     }
 
@@ -103,7 +196,8 @@ final class ViewStatements {
             throw new LivemirrorException(
                     SqlState.INVALID_RECURSION, "view \"" + view.name() + "\" would refer to itself");
         }
-        if (!startsWith(CatalogLookup.bindViewColumns(after, view), CatalogLookup.bindViewColumns(before, replaced))) {
+        List<Column> previousColumns = tryPlan(() -> CatalogLookup.bindViewColumns(before, replaced));
+        if (previousColumns != null && !startsWith(CatalogLookup.bindViewColumns(after, view), previousColumns)) {
             throw new LivemirrorException(
                     SqlState.INVALID_TABLE_DEFINITION,
                     "cannot drop, rename or change the type of a column of view \"" + view.name() + "\"");

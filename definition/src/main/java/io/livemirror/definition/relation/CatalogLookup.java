@@ -4,6 +4,8 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.NamedType;
 import io.livemirror.core.type.TypeKind;
@@ -11,30 +13,35 @@ import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.pgcatalog.PgCatalog;
 import io.livemirror.sql.planner.CachingQueryPlanner;
+import io.livemirror.sql.planner.PlannedQuery;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.Relation.Column;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationStatistics;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Shows one catalog version to the planner.
  *
- * <p>An unqualified name in a view means what it meant when the view was created, whatever the reader's search path:
- * it is the first of the view's referenced relations with that name.
+ * <p>A name in a view means what it meant when the view was created, whatever the reader's search path. Without a
+ * {@link ViewBinding}, an unqualified one is the first of the view's referenced relations with that name.
  */
 public final class CatalogLookup implements RelationLookup {
     private static final RelationStatistics NO_STATISTICS = new RelationStatistics(0, Map.of());
+    private static final Statement.Select SELECT_VIEW = SqlParser.parseSelect("SELECT * FROM planned_view");
 
     private final Catalog catalog;
     private final NameResolver resolver;
     private final IntFunction<RelationStatistics> statistics;
+
+    /** The definition of the only view that this lookup finds, or null if the catalog has those of all. */
+    private final @Nullable ViewDefinition plannedView;
 
     @FunctionalInterface
     private interface NameResolver {
@@ -43,13 +50,25 @@ public final class CatalogLookup implements RelationLookup {
     }
 
     /** The columns of a view's query, and the relations that it names: those without a schema first. */
-    public record ViewBody(List<Column> columns, List<Integer> relationIds) {}
+    public record ViewBody(List<Column> columns, List<Integer> relationIds, List<ViewBinding.Reference> references) {}
+
+    /** A relation's name as a query has it. */
+    record WrittenName(@Nullable String schemaName, String name) {}
 
     public CatalogLookup(Catalog catalog, SearchPath searchPath, IntFunction<RelationStatistics> statistics) {
         this(catalog, (schemaName, name) -> searchPath.findRelation(catalog, schemaName, name), statistics);
     }
 
     private CatalogLookup(Catalog catalog, NameResolver resolver, IntFunction<RelationStatistics> statistics) {
+        this(catalog, resolver, statistics, null);
+    }
+
+    private CatalogLookup(
+            Catalog catalog,
+            NameResolver resolver,
+            IntFunction<RelationStatistics> statistics,
+            @Nullable ViewDefinition plannedView) {
+        this.plannedView = plannedView;
         this.catalog = catalog;
         this.resolver = resolver;
         this.statistics = statistics;
@@ -69,32 +88,70 @@ public final class CatalogLookup implements RelationLookup {
     }
 
     public static ViewBody bindViewBody(Catalog catalog, SearchPath searchPath, Statement.Select select) {
-        List<Integer> relationIds = new ArrayList<>();
+        Map<WrittenName, Relation> relations = new LinkedHashMap<>();
+        PlannedQuery query = planAndRecord(
+                catalog, (schemaName, name) -> searchPath.findRelation(catalog, schemaName, name), select, relations);
+        List<Integer> relationIds = relations.entrySet().stream()
+                .sorted(Comparator.comparing(entry -> entry.getKey().schemaName != null))
+                .map(entry -> SearchPath.getRelationId(catalog, entry.getValue()))
+                .filter(id -> id != 0)
+                .distinct()
+                .toList();
+        return new ViewBody(query.columns(), relationIds, createReferences(catalog, relations, relationIds, query));
+    }
+
+    /** Returns what the names in the text of a view without a binding mean now. */
+    static List<ViewBinding.Reference> resolveReferences(Catalog catalog, ViewDefinition view) {
+        planView(catalog, view);
+        Map<WrittenName, Relation> relations = new LinkedHashMap<>();
+        PlannedQuery query = planAndRecord(
+                catalog, createNameResolver(catalog, view), SqlParser.parseSelect(view.queryText()), relations);
+        for (Relation relation : relations.values()) {
+            int relationId = SearchPath.getRelationId(catalog, relation);
+            if (relationId != 0 && !view.referencedRelationIds().contains(relationId)) {
+                throw new LivemirrorException(
+                        SqlState.UNDEFINED_TABLE, "another table has taken a name in view \"" + view.name() + "\"");
+            }
+        }
+        return createReferences(catalog, relations, view.referencedRelationIds(), query);
+    }
+
+    private static PlannedQuery planAndRecord(
+            Catalog catalog, NameResolver resolver, Statement.Select select, Map<WrittenName, Relation> relations) {
         NameResolver recorder = (schemaName, name) -> {
-            Relation relation = searchPath.findRelation(catalog, schemaName, name);
+            Relation relation = resolver.findRelation(schemaName, name);
             if (relation != null) {
-                relationIds.add(
-                        schemaName == null ? 0 : relationIds.size(), SearchPath.getRelationId(catalog, relation));
+                relations.put(new WrittenName(schemaName, name), relation);
             }
             return relation;
         };
-        List<Column> columns = bindColumns(select, new CatalogLookup(catalog, recorder, _ -> NO_STATISTICS));
-        return new ViewBody(
-                columns, relationIds.stream().filter(id -> id != 0).distinct().toList());
+        return planSelect(select, new CatalogLookup(catalog, recorder, _ -> NO_STATISTICS));
     }
 
-    /** Returns the columns of a view's query. With {@code *} there can be more now than the view has. */
+    private static List<ViewBinding.Reference> createReferences(
+            Catalog catalog, Map<WrittenName, Relation> relations, List<Integer> relationIds, PlannedQuery query) {
+        return relations.entrySet().stream()
+                .map(entry -> ViewBindings.createReference(
+                        catalog, entry.getKey(), entry.getValue(), relationIds, query.reads()))
+                .toList();
+    }
+
+    /** Returns the columns that the text of a view has as a new query. With {@code *} there can be more than the view has. */
     public static List<Column> bindQueryColumns(Catalog catalog, ViewDefinition view) {
-        return bindColumns(
-                SqlParser.parseSelect(view.queryText()), createViewLookup(catalog, view, _ -> NO_STATISTICS));
+        return planSelect(
+                        SqlParser.parseSelect(view.queryText()),
+                        new CatalogLookup(catalog, createNameResolver(catalog, view), _ -> NO_STATISTICS))
+                .columns();
     }
 
     public static List<Column> bindViewColumns(Catalog catalog, ViewDefinition view) {
-        List<Column> columns = bindQueryColumns(catalog, view);
-        return IntStream.range(0, Math.min(columns.size(), view.columnNames().size()))
-                .mapToObj(index -> new Column(
-                        view.columnNames().get(index), columns.get(index).type()))
-                .toList();
+        return planView(catalog, view).columns();
+    }
+
+    /** Plans a query for all columns of {@code view}, which need not be in {@code catalog}. */
+    public static PlannedQuery planView(Catalog catalog, ViewDefinition view) {
+        Relation relation = ViewBindings.createRelation(catalog, view);
+        return planSelect(SELECT_VIEW, new CatalogLookup(catalog, (_, _) -> relation, _ -> NO_STATISTICS, view));
     }
 
     @Override
@@ -123,8 +180,17 @@ public final class CatalogLookup implements RelationLookup {
 
     @Override
     public RelationLookup getViewLookup(Relation.View view) {
-        return createViewLookup(
-                catalog, Objects.requireNonNull(catalog.findView(view.schemaName(), view.name())), statistics);
+        ViewDefinition definition = plannedView != null
+                ? plannedView
+                : Objects.requireNonNull(catalog.findView(view.schemaName(), view.name()));
+        ViewBinding binding = definition.binding();
+        return new CatalogLookup(
+                catalog,
+                binding == null
+                        ? createNameResolver(catalog, definition)
+                        : (schemaName, name) ->
+                                ViewBindings.findRelation(catalog, definition, binding, schemaName, name),
+                statistics);
     }
 
     @Override
@@ -137,18 +203,14 @@ public final class CatalogLookup implements RelationLookup {
         return catalog.sources().size();
     }
 
-    private static List<Column> bindColumns(Statement.Select select, RelationLookup lookup) {
-        return new CachingQueryPlanner()
-                .planQuery("", select, List.of(), lookup)
-                .columns();
+    private static PlannedQuery planSelect(Statement.Select select, RelationLookup lookup) {
+        return new CachingQueryPlanner().planQuery("", select, List.of(), lookup);
     }
 
-    private static CatalogLookup createViewLookup(
-            Catalog catalog, ViewDefinition view, IntFunction<RelationStatistics> statistics) {
-        NameResolver resolver = (schemaName, name) -> schemaName == null
+    private static NameResolver createNameResolver(Catalog catalog, ViewDefinition view) {
+        return (schemaName, name) -> schemaName == null
                 ? findReferencedRelation(catalog, view, name)
                 : SearchPath.findInSchema(catalog, schemaName, name);
-        return new CatalogLookup(catalog, resolver, statistics);
     }
 
     private static @Nullable Relation findReferencedRelation(Catalog catalog, ViewDefinition view, String name) {

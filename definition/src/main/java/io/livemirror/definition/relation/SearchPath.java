@@ -70,10 +70,14 @@ public record SearchPath(List<String> schemaNames) {
         }
         TableDefinition table = catalog.findTable(schemaName, name);
         if (table != null) {
-            return new Relation.MirroredTable(
-                    HiddenColumns.removeFrom(table.schema()), table.shardKeyColumnIds(), table.referenceSourceName());
+            return createRelation(table);
         }
         ViewDefinition view = catalog.findView(schemaName, name);
-        return view == null ? null : new Relation.View(schemaName, name, view.columnNames(), view.queryText());
+        return view == null ? null : ViewBindings.createRelation(catalog, view);
+    }
+
+    static Relation.MirroredTable createRelation(TableDefinition table) {
+        return new Relation.MirroredTable(
+                HiddenColumns.removeFrom(table.schema()), table.shardKeyColumnIds(), table.referenceSourceName());
     }
 }

@@ -10,7 +10,6 @@ import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
 import io.livemirror.sql.logical.LogicalOperator.CteScan;
-import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.ArrayDeque;
@@ -34,7 +33,9 @@ final class BindingContext {
     final ParameterTypes parameters;
     final List<RelationRead> reads = new ArrayList<>();
     /** The views being expanded, outermost first. */
-    final Deque<Relation.View> openViews = new ArrayDeque<>();
+    final Deque<ViewExpansion> openViews = new ArrayDeque<>();
+
+    final List<ViewExpansion.DroppedColumn> droppedColumns = new ArrayList<>();
     /** The primary key of each scanned table, by the id of each of its columns. */
     final Map<Integer, List<ColumnReference>> primaryKeys = new HashMap<>();
 
@@ -50,10 +51,15 @@ final class BindingContext {
     /** Returns the lookup of the innermost view being expanded, or else the session's. */
     RelationLookup getLookup() {
         RelationLookup current = lookup;
-        for (Relation.View view : openViews) {
-            current = current.getViewLookup(view);
+        for (ViewExpansion expansion : openViews) {
+            current = current.getViewLookup(expansion.getView());
         }
         return current;
+    }
+
+    /** Returns the modifiable list of the initial queries of the statement's outermost level. */
+    List<InitialQuery> getOutermostQueries() {
+        return initialQueryLevels.getFirst();
     }
 
     /** Binds a query and wraps it in the initial queries that belong to its level. */

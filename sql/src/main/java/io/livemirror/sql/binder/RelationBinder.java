@@ -3,6 +3,7 @@ package io.livemirror.sql.binder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.ComparisonOperator;
@@ -15,7 +16,6 @@ import io.livemirror.sql.binder.FromBinder.BoundFrom;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Scan;
 import io.livemirror.sql.logical.LogicalOperator.VirtualScan;
-import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.ArrayList;
@@ -51,6 +51,13 @@ final class RelationBinder {
         Set<String> readColumnNames = new LinkedHashSet<>();
         context.reads.add(
                 new RelationRead(relation, Collections.unmodifiableSet(readColumnNames), !context.openViews.isEmpty()));
+        ViewExpansion enclosingView = context.openViews.peekLast();
+        ViewBinding.Reference reference = enclosingView == null || relation instanceof Relation.VirtualTable
+                ? null
+                : enclosingView.findReference(name);
+        if (enclosingView != null && reference != null && relation instanceof Relation.MirroredTable mirroredTable) {
+            relation = enclosingView.addDroppedColumns(mirroredTable, reference);
+        }
         BoundQuery query = switch (relation) {
             case Relation.MirroredTable mirroredTable -> bindMirroredTable(mirroredTable);
             case Relation.VirtualTable virtualTable -> bindVirtualTable(virtualTable);
@@ -64,6 +71,9 @@ final class RelationBinder {
                         column.isHidden(),
                         () -> readColumnNames.add(column.name())))
                 .toList();
+        if (enclosingView != null && reference != null) {
+            columns = enclosingView.restoreColumns(relation, columns, reference);
+        }
         String schemaName = switch (relation) {
             case Relation.MirroredTable mirroredTable -> mirroredTable.schema().schemaName();
             case Relation.VirtualTable virtualTable -> virtualTable.schemaName();
@@ -103,16 +113,16 @@ final class RelationBinder {
     }
 
     private BoundQuery bindView(Relation.View view, int position) {
-        if (context.openViews.contains(view)) {
+        if (context.openViews.stream().anyMatch(open -> open.getView().equals(view))) {
             throw new LivemirrorException(
                     SqlState.INVALID_RECURSION, "infinite recursion detected in view \"" + view.name() + "\"");
         }
         ThreadBudget.holdBytes(
                 (long) BYTES_PER_VIEW_CHARACTER * view.queryText().length());
-        context.openViews.addLast(view);
+        ViewExpansion expansion = new ViewExpansion(context, view);
+        context.openViews.addLast(expansion);
         try {
-            BoundQuery query = new QueryBinder(context)
-                    .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY);
+            BoundQuery query = expansion.bindQuery();
             List<NamedColumn> columns = NamedColumn.renameColumns(view.name(), query.columns(), view.columnNames());
             return new BoundQuery(
                     query.plan(), columns.subList(0, view.columnNames().size()));

@@ -13,7 +13,11 @@ import java.util.List;
 public final class StatementBinder {
     /** A bound query with what the later phases and the session need to know about it. */
     public record BoundStatement(
-            BoundQuery query, List<DataType> parameterTypes, List<RelationRead> reads, ColumnAllocator allocator) {}
+            BoundQuery query,
+            List<DataType> parameterTypes,
+            List<RelationRead> reads,
+            List<ViewExpansion.DroppedColumn> droppedColumns,
+            ColumnAllocator allocator) {}
 
     /** PostgreSQL's limit. */
     private static final int MAX_RESULT_COLUMN_COUNT = 1664;
@@ -35,6 +39,7 @@ public final class StatementBinder {
             // Uses that preceded a parameter's inference must see the same type.
             return bindStatement(query, parameterTypes, lookup);
         }
-        return new BoundStatement(bound, parameterTypes, List.copyOf(context.reads), context.allocator);
+        return new BoundStatement(
+                bound, parameterTypes, List.copyOf(context.reads), context.droppedColumns, context.allocator);
     }
 }

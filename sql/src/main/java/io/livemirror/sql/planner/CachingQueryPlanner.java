@@ -5,11 +5,13 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.binder.NamedColumn;
 import io.livemirror.sql.binder.StatementBinder;
+import io.livemirror.sql.binder.ViewExpansion;
 import io.livemirror.sql.distribution.Distributor;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
@@ -68,8 +70,9 @@ public final class CachingQueryPlanner implements QueryPlanner {
                     .map(column ->
                             new Relation.Column(column.name(), column.value().type()))
                     .toList();
-            return new PlannedQuery(
-                    PhysicalPlanner.convertPlan(plan, values), columns, statement.parameterTypes(), statement.reads());
+            PlanNode physicalPlan = PhysicalPlanner.convertPlan(plan, values);
+            statement.droppedColumns().forEach(column -> requireUnscanned(physicalPlan, column));
+            return new PlannedQuery(physicalPlan, columns, statement.parameterTypes(), statement.reads());
         } catch (StackOverflowError error) {
             // The parser bounds each text, but views and WITH queries nest texts within each other.
             throw new LivemirrorException(
@@ -77,6 +80,16 @@ public final class CachingQueryPlanner implements QueryPlanner {
                     "query has too many nested views, WITH queries or subqueries",
                     error);
         }
+    }
+
+    private static void requireUnscanned(PlanNode plan, ViewExpansion.DroppedColumn column) {
+        PlanNodes.visitNodes(plan, node -> {
+            if (node instanceof PlanNode.TableScan scan
+                    && scan.table().id() == column.tableId()
+                    && scan.columnIds().contains(column.columnId())) {
+                throw column.createError();
+            }
+        });
     }
 
     private synchronized @Nullable Entry findEntry(Key key) {

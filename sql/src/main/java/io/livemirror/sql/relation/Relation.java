@@ -1,6 +1,7 @@
 package io.livemirror.sql.relation;
 
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,18 @@ public sealed interface Relation {
      * A view, which the planner expands.
      *
      * @param columnNames all the view's columns; its query has more if it uses {@code *} on a table that has grown
+     * @param binding is null if the names in the text mean what they would in a new query
      */
-    record View(String schemaName, String name, List<String> columnNames, String queryText) implements Relation {}
+    record View(
+            String schemaName,
+            String name,
+            List<String> columnNames,
+            String queryText,
+            @Nullable ViewBinding binding) implements Relation {
+        public View(String schemaName, String name, List<String> columnNames, String queryText) {
+            this(schemaName, name, columnNames, queryText, null);
+        }
+    }
 
     /** A system or catalog relation, whose rows the gateway supplies when the query runs. */
     record VirtualTable(String schemaName, String name, List<Column> columns) implements Relation {}

@@ -1,0 +1,171 @@
+package io.livemirror.definition.relation;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.schema.ViewBinding;
+import io.livemirror.core.type.DataType;
+import io.livemirror.sql.binder.ViewExpansion;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationRead;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Records what the text of a view means, and follows that through later versions of the catalog. */
+public final class ViewBindings {
+    private static final Set<SqlState> INVALID_TEXT_STATES = EnumSet.of(
+            SqlState.UNDEFINED_TABLE,
+            SqlState.UNDEFINED_COLUMN,
+            SqlState.AMBIGUOUS_COLUMN,
+            SqlState.INVALID_COLUMN_REFERENCE);
+
+    private ViewBindings() {}
+
+    /** Returns the reference for one name of a view's text, which has resolved to {@code relation}. */
+    static ViewBinding.Reference createReference(
+            Catalog catalog,
+            CatalogLookup.WrittenName name,
+            Relation relation,
+            List<Integer> relationIds,
+            List<RelationRead> reads) {
+        Set<String> usedNames = reads.stream()
+                .filter(read -> !read.isThroughView() && read.relation().equals(relation))
+                .flatMap(read -> read.columnNames().stream())
+                .collect(Collectors.toSet());
+        int relationId = SearchPath.getRelationId(catalog, relation);
+        List<ViewBinding.Column> columns = listColumns(catalog, relation);
+        TableDefinition table = catalog.tables().get(relationId);
+        return new ViewBinding.Reference(
+                name.schemaName(),
+                name.name(),
+                relationIds.indexOf(relationId),
+                relation instanceof Relation.VirtualTable builtIn ? builtIn.schemaName() : null,
+                columns.size(),
+                table == null ? 0 : table.nextColumnId(),
+                columns.stream()
+                        .filter(column -> usedNames.contains(column.name()))
+                        .toList());
+    }
+
+    private static List<ViewBinding.Column> listColumns(Catalog catalog, Relation relation) {
+        List<ViewBinding.Column> columns = new ArrayList<>();
+        switch (relation) {
+            case Relation.MirroredTable table -> {
+                // A connector's first connection after the upgrade to 0.3.0 corrects the types of text columns.
+                boolean hasFinalTypes =
+                        catalog.bindings().origins().containsKey(table.schema().id())
+                                || catalog.sources().values().stream().allMatch(source -> source.origin() == null);
+                for (ColumnSchema column : table.schema().columns()) {
+                    boolean isTypeKnown =
+                            hasFinalTypes || !column.type().getStoredType().equals(DataType.TEXT);
+                    columns.add(new ViewBinding.Column(
+                            columns.size(), column.id(), column.name(), isTypeKnown ? column.type() : null));
+                }
+            }
+            case Relation.View view ->
+                CatalogLookup.bindViewColumns(
+                                catalog, Objects.requireNonNull(catalog.findView(view.schemaName(), view.name())))
+                        .forEach(column ->
+                                columns.add(new ViewBinding.Column(columns.size(), 0, column.name(), column.type())));
+            case Relation.VirtualTable _ -> {}
+        }
+        return columns;
+    }
+
+    /** Returns {@code view} with a binding, which has the present meaning of its text unless it had one already. */
+    public static ViewDefinition bindView(Catalog catalog, ViewDefinition view) {
+        return view.binding() != null
+                ? view
+                : view.withBinding(new ViewBinding(null, 0, CatalogLookup.resolveReferences(catalog, view)));
+    }
+
+    /** Gives a binding to each view that was stored without one, if the cluster's feature level allows that. */
+    public static void bindStoredViews(CatalogEditor editor) {
+        Catalog catalog = editor.getCatalog();
+        if (!hasUnboundViews(catalog)) {
+            return;
+        }
+        for (ViewDefinition view : catalog.views().values()) {
+            try {
+                editor.putView(bindView(catalog, view));
+            } catch (LivemirrorException exception) {
+                // A source's DDL has made the text invalid. More DDL must not give it another meaning.
+                if (INVALID_TEXT_STATES.contains(exception.getSqlState())) {
+                    editor.putView(view.withBinding(new ViewBinding(null, 0, List.of())));
+                }
+            }
+        }
+    }
+
+    public static boolean hasUnboundViews(Catalog catalog) {
+        return catalog.features().hasLevel2()
+                && catalog.views().values().stream().anyMatch(view -> view.binding() == null);
+    }
+
+    /** Returns the relation that a name in the text of {@code view}, which has {@code binding}, refers to. */
+    static @Nullable Relation findRelation(
+            Catalog catalog, ViewDefinition view, ViewBinding binding, @Nullable String schemaName, String name) {
+        ViewBinding.Reference reference = binding.findReference(schemaName, name);
+        if (reference == null) {
+            throw ViewExpansion.createOutdatedError("the definition of \"" + name + "\" has changed");
+        }
+        if (reference.builtInSchemaName() != null) {
+            return SearchPath.findInSchema(catalog, reference.builtInSchemaName(), name);
+        }
+        int relationId = view.referencedRelationIds().get(reference.relationIndex());
+        TableDefinition table = catalog.tables().get(relationId);
+        if (table != null) {
+            return SearchPath.createRelation(table);
+        }
+        ViewDefinition inner = catalog.views().get(relationId);
+        return inner == null ? null : createRelation(catalog, inner);
+    }
+
+    static Relation.View createRelation(Catalog catalog, ViewDefinition view) {
+        ViewBinding binding = view.binding();
+        if (binding != null && !catalog.bindings().origins().isEmpty()) {
+            binding = binding.withReferences(binding.references().stream()
+                    .map(reference -> followReplacements(catalog, view, reference))
+                    .toList());
+        }
+        return new Relation.View(view.schemaName(), view.name(), view.columnNames(), view.queryText(), binding);
+    }
+
+    /**
+     * A source replaces a column online by adding one, filling it, dropping the old one and renaming the new one. A column
+     * that is older than the view, or was added under the same name, is not such a replacement.
+     */
+    private static ViewBinding.Reference followReplacements(
+            Catalog catalog, ViewDefinition view, ViewBinding.Reference reference) {
+        TableDefinition table = reference.relationIndex() < 0
+                ? null
+                : catalog.tables().get(view.referencedRelationIds().get(reference.relationIndex()));
+        if (table == null || table.nextColumnId() == reference.nextColumnId()) {
+            return reference;
+        }
+        TableSchema schema = HiddenColumns.removeFrom(table.schema());
+        Map<String, Integer> renamedIds =
+                catalog.bindings().getOrigin(schema.id()).formerColumnIds();
+        return reference.withColumns(reference.columns().stream()
+                .map(column -> {
+                    int index = schema.findColumnIndex(column.id()) < 0 ? schema.findColumnIndex(column.name()) : -1;
+                    int newId = index < 0 ? 0 : schema.columns().get(index).id();
+                    return newId >= reference.nextColumnId() && renamedIds.containsValue(newId)
+                            ? new ViewBinding.Column(column.index(), newId, column.name(), column.type())
+                            : column;
+                })
+                .toList());
+    }
+}

@@ -1,0 +1,182 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.schema.ViewBinding;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.expression.ConstantFolder;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.logical.LogicalOperator.BindReference;
+import io.livemirror.sql.logical.OperatorRewriter;
+import io.livemirror.sql.parser.SqlParser;
+import io.livemirror.sql.relation.Relation;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One expansion of a view, in which its names and constants mean what its {@link ViewBinding} has recorded. */
+public final class ViewExpansion {
+    private final BindingContext context;
+    private final Relation.View view;
+
+    /** What has happened to each column whose new type would change the meaning of an expression. */
+    private final Map<Expression, String> retypedColumns = new HashMap<>();
+
+    /** A column that has been dropped. It stays in its scan, so that only a plan that needs its values fails. */
+    public record DroppedColumn(int tableId, int columnId, String viewName, String problem) {
+        public LivemirrorException createError() {
+            return createOutdatedError(problem + " (in view \"" + viewName + "\")");
+        }
+    }
+
+    ViewExpansion(BindingContext context, Relation.View view) {
+        this.context = context;
+        this.view = view;
+    }
+
+    public static LivemirrorException createOutdatedError(String problem) {
+        return new LivemirrorException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the view must be defined again with CREATE OR REPLACE VIEW, because " + problem);
+    }
+
+    Relation.View getView() {
+        return view;
+    }
+
+    ViewBinding.@Nullable Reference findReference(QualifiedName name) {
+        return view.binding() == null ? null : view.binding().findReference(name.schemaName(), name.name());
+    }
+
+    /** Returns {@code table} with the columns of {@code reference} that it no longer has. */
+    Relation.MirroredTable addDroppedColumns(Relation.MirroredTable table, ViewBinding.Reference reference) {
+        TableSchema schema = table.schema();
+        List<ColumnSchema> columns = new ArrayList<>(schema.columns());
+        for (ViewBinding.Column column : reference.columns()) {
+            if (schema.findColumnIndex(column.id()) < 0) {
+                DataType type = Objects.requireNonNullElse(column.type(), DataType.TEXT);
+                columns.add(new ColumnSchema(column.id(), "........dropped." + column.id(), type, true, null));
+                context.droppedColumns.add(new DroppedColumn(
+                        schema.id(),
+                        column.id(),
+                        view.name(),
+                        describeColumn(reference, column) + " has been dropped"));
+            }
+        }
+        return new Relation.MirroredTable(
+                new TableSchema(
+                        schema.id(),
+                        schema.version(),
+                        schema.schemaName(),
+                        schema.name(),
+                        columns,
+                        schema.keyColumnIds()),
+                table.shardKeyColumnIds(),
+                table.referenceSourceName());
+    }
+
+    /** Returns the columns of {@code relation} with their recorded names and positions. No name refers to an unused one. */
+    List<NamedColumn> restoreColumns(Relation relation, List<NamedColumn> current, ViewBinding.Reference reference) {
+        List<NamedColumn> columns = new ArrayList<>();
+        for (int index = 0; index < reference.columnCount(); index++) {
+            columns.add(NamedColumn.of("\0" + context.allocator.allocateId(), Literal.ofNull(DataType.TEXT)));
+        }
+        for (ViewBinding.Column recorded : reference.columns()) {
+            NamedColumn column = relation instanceof Relation.MirroredTable table
+                    ? current.get(table.schema().findColumnIndex(recorded.id()))
+                    : Scope.findColumn(current, recorded.name());
+            if (column == null) {
+                throw createOutdatedError(describeColumn(reference, recorded) + " has been dropped");
+            }
+            DataType type = column.value().type();
+            if (recorded.type() != null && !hasSameOperators(recorded.type(), type)) {
+                retypedColumns.put(
+                        column.value(),
+                        "%s has changed its type from %s to %s"
+                                .formatted(
+                                        describeColumn(reference, recorded),
+                                        recorded.type().formatName(),
+                                        type.formatName()));
+            }
+            columns.set(recorded.index(), column.withName(recorded.name()));
+        }
+        current.stream().filter(NamedColumn::isHidden).forEach(columns::add);
+        return columns;
+    }
+
+    BoundQuery bindQuery() {
+        // A scalar subquery moves to the statement's outermost level.
+        List<BindingContext.InitialQuery> outermostQueries = context.getOutermostQueries();
+        int previousCount = outermostQueries.size();
+        BoundQuery query = new QueryBinder(context)
+                .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY);
+        if (view.binding() == null) {
+            return query;
+        }
+        outermostQueries
+                .subList(previousCount, outermostQueries.size())
+                .replaceAll(initial -> new BindingContext.InitialQuery(
+                        (BindReference) OperatorRewriter.mapExpressions(initial.operator(), this::restoreMeaning),
+                        initial.plan().rewriteExpressions(this::restoreMeaning)));
+        return query.withPlan(query.plan().rewriteExpressions(this::restoreMeaning));
+    }
+
+    /** Evaluates the date and time constants as of the view's creation, and fails for an operand whose type has changed. */
+    private Expression restoreMeaning(Expression expression) {
+        ViewBinding binding = Objects.requireNonNull(view.binding());
+        return Expressions.rewriteBottomUp(expression, node -> {
+            String problem = node instanceof Expression.ColumnReference ? retypedColumns.get(node) : null;
+            if (problem != null) {
+                throw createOutdatedError(problem);
+            }
+            return binding.timeZoneId() != null
+                            && node instanceof Expression.Cast cast
+                            && cast.operand() instanceof Literal literal
+                            && literal.type().kind() == TypeKind.UNKNOWN
+                            && cast.type().getScalarKind().getCategory() == 'D'
+                    ? ConstantFolder.fold(
+                            cast, new CreationContext(ZoneId.of(binding.timeZoneId()), binding.createdMicros()))
+                    : node;
+        });
+    }
+
+    /** Returns whether the types differ only in their range, so that equal values give equal results. */
+    private static boolean hasSameOperators(DataType recorded, DataType current) {
+        TypeKind from = recorded.getScalarKind();
+        TypeKind to = current.getScalarKind();
+        Set<TypeKind> textKinds = Set.of(TypeKind.TEXT, TypeKind.VARCHAR);
+        return (recorded.kind() == TypeKind.ARRAY) == (current.kind() == TypeKind.ARRAY)
+                && (from == to
+                        || (from.isInteger() && to.isInteger())
+                        || (from.isFloatingPoint() && to.isFloatingPoint())
+                        || (textKinds.contains(from) && textKinds.contains(to)));
+    }
+
+    private static String describeColumn(ViewBinding.Reference reference, ViewBinding.Column column) {
+        return "column \"%s\" of \"%s\"".formatted(column.name(), reference.name());
+    }
+
+    private record CreationContext(ZoneId timeZone, long createdMicros) implements EvaluationContext {
+        @Override
+        public ZoneId getTimeZone() {
+            return timeZone;
+        }
+
+        @Override
+        public long getTransactionTimestampMicros() {
+            return createdMicros;
+        }
+    }
+}
