@@ -47,9 +47,11 @@ final class QueryRunner {
     record Plan(PlannedQuery query, Catalog catalog, Catalog committedCatalog) {}
 
     private final SessionState state;
+    private final SessionSnapshots snapshots;
 
     QueryRunner(SessionState state) {
         this.state = state;
+        snapshots = new SessionSnapshots(state.service);
     }
 
     /** Returns the query that a statement runs, or null if it runs none. */
@@ -92,7 +94,11 @@ final class QueryRunner {
         return runWithRestarts(() -> {
             Plan plan = planExecution(statement);
             requireSameTypes(expectedColumns, plan.query.columns());
-            return openRows(submitQuery(statement, plan, parameters, false));
+            SnapshotOptions options = createSnapshotOptions(statement, plan);
+            RowSource rows = openRows(submitQuery(plan, parameters, options, false));
+            rows.getSnapshotMicros()
+                    .ifPresent(micros -> snapshots.recordSnapshot(micros, plan.committedCatalog, options));
+            return rows;
         });
     }
 
@@ -118,7 +124,7 @@ final class QueryRunner {
         PlanStatistics statistics = null;
         OptionalLong snapshotMicros = OptionalLong.empty();
         if (analyze) {
-            QueryResult result = submitQuery(statement, plan, parameters, true);
+            QueryResult result = submitQuery(plan, parameters, createSnapshotOptions(statement, plan), true);
             try (RowSource rows = openRows(result)) {
                 Batch batch;
                 do {
@@ -241,19 +247,19 @@ final class QueryRunner {
         }
     }
 
-    private QueryResult submitQuery(
-            PreparedStatement statement, Plan plan, List<Literal> parameters, boolean isAnalyzed) {
+    private QueryResult submitQuery(Plan plan, List<Literal> parameters, SnapshotOptions options, boolean isAnalyzed) {
+        if (options.hasAsOfTimestamp() && !listTables(plan).isEmpty()) {
+            snapshots.requireHeldDefinitions(plan.query.reads(), plan.committedCatalog, options);
+        }
         requireReferenceSources(plan);
         Transaction transaction = state.transaction;
         StatementContext context = new StatementContext(state, plan.catalog, parameters);
-        Statement.Select select = Objects.requireNonNull(
-                findSelect(Objects.requireNonNull(statement.parsed()).statement()));
         QueryRequest request = new QueryRequest(
                 plan.query.plan(),
                 plan.committedCatalog,
                 context,
                 context::readVirtualTable,
-                createSnapshotOptions(select.maxStaleness()),
+                options,
                 state.service.statistics::getLastRowCount,
                 transaction.acquireSnapshot(),
                 state.settings.getValue(Settings.AGGREGATE_CACHE),
@@ -276,6 +282,12 @@ final class QueryRunner {
     private @Nullable Batch readBatch(QueryResult result) {
         state.activity.attachQuery(result);
         return result.readBatch();
+    }
+
+    private SnapshotOptions createSnapshotOptions(PreparedStatement statement, Plan plan) {
+        Statement.Select select = Objects.requireNonNull(
+                findSelect(Objects.requireNonNull(statement.parsed()).statement()));
+        return snapshots.addJoinTimestamp(createSnapshotOptions(select.maxStaleness()), plan.committedCatalog);
     }
 
     private SnapshotOptions createSnapshotOptions(@Nullable String stalenessHint) {

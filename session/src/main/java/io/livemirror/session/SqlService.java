@@ -6,6 +6,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.ddl.SourceStatements;
 import io.livemirror.definition.relation.MetadataCache;
+import io.livemirror.definition.relation.ViewBindings;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.sql.planner.CachingQueryPlanner;
@@ -31,6 +32,7 @@ public final class SqlService implements AutoCloseable {
 
     final SqlEnvironment environment;
     final QueryPlanner planner = new CachingQueryPlanner();
+    final DefinitionHistory definitionHistory = new DefinitionHistory();
     final MetadataCache metadataCache = new MetadataCache();
     /** The part of the budget of queries that messages, prepared statements and portals may hold. */
     final MemoryPool memoryPool;
@@ -50,6 +52,11 @@ public final class SqlService implements AutoCloseable {
 
     public SqlService(SqlEnvironment environment) {
         this.environment = environment;
+        // The node that completes an upgrade raises the feature level just before this.
+        if (ViewBindings.hasUnboundViews(environment.catalogService().getCatalog())) {
+            environment.catalogService().update(ViewBindings::bindStoredViews);
+        }
+        environment.catalogService().addListener(definitionHistory::addCatalog);
         MemoryPool queryMemory = environment.gateway().getMemoryPool();
         memoryPool = queryMemory.createChild(queryMemory.getLimitBytes() * 3 / 10);
         registry = new SessionRegistry(environment.transport().getLocalNodeId(), environment.clock());

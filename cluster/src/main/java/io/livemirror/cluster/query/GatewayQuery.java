@@ -126,7 +126,7 @@ final class GatewayQuery {
             long timestampMicros = chooseTimestamp(sources);
             boolean isStreamed = readsAfterFirstRow(request.plan());
             QuerySnapshot snapshot = services.snapshots.createSnapshot(
-                    timestampMicros, sources, transaction != null || isStreamed, request.processId());
+                    timestampMicros, sources, transaction != null || isStreamed, request);
             try {
                 if (transaction != null) {
                     transaction.adoptSnapshot(snapshot, request.catalog(), request.snapshotOptions());

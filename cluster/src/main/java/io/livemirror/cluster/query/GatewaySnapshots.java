@@ -76,8 +76,8 @@ final class GatewaySnapshots {
 
     /** Returns a snapshot with one reference. */
     QuerySnapshot createSnapshot(
-            long timestampMicros, List<SourceDefinition> sources, boolean isDurable, int processId) {
-        QuerySnapshot snapshot = new QuerySnapshot(timestampMicros, sources, isDurable, processId, node);
+            long timestampMicros, List<SourceDefinition> sources, boolean isDurable, QueryRequest request) {
+        QuerySnapshot snapshot = new QuerySnapshot(timestampMicros, sources, isDurable, request, node);
         snapshots.add(snapshot);
         return snapshot;
     }

@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.execution.memory.MemoryPool;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Runs plans over the cluster, each at one snapshot. Thread-safe. */
 public interface QueryGateway {
@@ -17,4 +18,7 @@ public interface QueryGateway {
 
     /** Returns the node's budget for queries, against which sessions reserve their long values too. */
     MemoryPool getMemoryPool();
+
+    /** Returns the oldest definition version with which a transaction or cursor holds {@code timestampMicros}, if any does. */
+    OptionalLong findLeasedDefinitionVersion(long timestampMicros);
 }

@@ -20,6 +20,7 @@ import io.livemirror.protocol.transport.Transport;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -132,6 +133,11 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             }
         }
         return false;
+    }
+
+    @Override
+    public OptionalLong findLeasedDefinitionVersion(long timestampMicros) {
+        return node.pins().getLeases().findDefinitionVersion(timestampMicros);
     }
 
     @Override

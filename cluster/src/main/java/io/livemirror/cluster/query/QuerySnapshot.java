@@ -32,9 +32,18 @@ final class QuerySnapshot {
     private boolean isLeased;
 
     QuerySnapshot(
-            long timestampMicros, List<SourceDefinition> sources, boolean isDurable, int processId, QueryNode node) {
+            long timestampMicros,
+            List<SourceDefinition> sources,
+            boolean isDurable,
+            QueryRequest request,
+            QueryNode node) {
         lease = SnapshotLease.create(
-                ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), timestampMicros, sources, isDurable, processId);
+                        ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
+                        timestampMicros,
+                        sources,
+                        isDurable,
+                        request.processId())
+                .withCatalog(request.catalog());
         this.sources = sources;
         leases = node.pins().getLeases();
         watermarks = node.watermarks();

@@ -10,6 +10,8 @@ import java.util.List;
  *     it is cancelled. The gateway itself keeps timestamps from decreasing for the same sources.
  * @param sourceNames {@code snapshot_sources}; empty for all
  * @param asOfTimestampMicros {@code as_of_timestamp}, or {@link #NEWEST_TIMESTAMP}
+ * @param joinTimestampMicros the session's previous snapshot, which a source that has been activated since must reach; or
+ *     {@link #NO_MIN_TIMESTAMP}
  */
 public record SnapshotOptions(
         long maxStalenessMicros,
@@ -17,12 +19,30 @@ public record SnapshotOptions(
         long minTimestampMicros,
         List<String> sourceNames,
         List<String> excludedSourceNames,
-        long asOfTimestampMicros) {
+        long asOfTimestampMicros,
+        long joinTimestampMicros) {
     public static final long NEWEST_TIMESTAMP = Long.MIN_VALUE;
     public static final long NO_STALENESS_LIMIT = -1;
     public static final long NO_MIN_TIMESTAMP = Long.MIN_VALUE;
     public static final SnapshotOptions DEFAULT =
             new SnapshotOptions(NO_STALENESS_LIMIT, 0, NO_MIN_TIMESTAMP, List.of(), List.of());
+
+    public SnapshotOptions(
+            long maxStalenessMicros,
+            long stalenessWaitMicros,
+            long minTimestampMicros,
+            List<String> sourceNames,
+            List<String> excludedSourceNames,
+            long asOfTimestampMicros) {
+        this(
+                maxStalenessMicros,
+                stalenessWaitMicros,
+                minTimestampMicros,
+                sourceNames,
+                excludedSourceNames,
+                asOfTimestampMicros,
+                NO_MIN_TIMESTAMP);
+    }
 
     /** Creates options that read the newest snapshot. */
     public SnapshotOptions(
@@ -38,6 +58,17 @@ public record SnapshotOptions(
                 sourceNames,
                 excludedSourceNames,
                 NEWEST_TIMESTAMP);
+    }
+
+    public SnapshotOptions withJoinTimestamp(long micros) {
+        return new SnapshotOptions(
+                maxStalenessMicros,
+                stalenessWaitMicros,
+                minTimestampMicros,
+                sourceNames,
+                excludedSourceNames,
+                asOfTimestampMicros,
+                micros);
     }
 
     public boolean hasAsOfTimestamp() {

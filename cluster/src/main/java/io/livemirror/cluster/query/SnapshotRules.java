@@ -88,7 +88,7 @@ public final class SnapshotRules {
                         ? Math.max(
                                 clock.getWallMicros(), Math.max(view.getHorizonMicros(), findLastCommit(sources, view)))
                         : appliedMicros,
-                floors.findReadMicros(sources));
+                Math.max(floors.findReadMicros(sources), isFinished ? options.joinTimestampMicros() : Long.MIN_VALUE));
         Refused refusal = findUnreadySource(sources, timestampMicros, options, view);
         if (refusal == null) {
             refusal = findUnmetSetting(sources, timestampMicros, options, view);
@@ -171,7 +171,8 @@ public final class SnapshotRules {
 
     private @Nullable Refused findUnreadySource(
             List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options, WatermarkView view) {
-        SnapshotFloors.Floor floor = floors.findFloor(sources, options);
+        SnapshotFloors.Floor floor = floors.findFloor(sources, options)
+                .raiseTo(new SnapshotFloors.Floor(options.joinTimestampMicros(), options.joinTimestampMicros()));
         // A live source soon reaches a recent time of the clock. One that has not by now is not live.
         boolean awaitsPreferred = floor.preferredMicros() > clock.getWallMicros() - MAX_AWAITED_GAP_MICROS
                 && timestampMicros >= floor.preferredMicros() - MAX_AWAITED_GAP_MICROS;

@@ -145,6 +145,21 @@ public final class ClusterPins implements MessageReceiver {
                 .anyMatch(lease -> lease.id() == leaseId && !isRevoked(lease));
     }
 
+    /** Returns the oldest definition version of the durable leases at {@code timestampMicros}. */
+    public synchronized OptionalLong findDefinitionVersion(long timestampMicros) {
+        applyChanges();
+        return leasesByTimestamp.getOrDefault(timestampMicros, List.of()).stream()
+                .filter(lease -> lease.isDurable() && lease.definitionVersion() != 0)
+                .mapToLong(SnapshotLease::definitionVersion)
+                .min();
+    }
+
+    /** Returns whether a transaction or cursor of {@code gatewayId} holds a snapshot that this node has not revoked. */
+    public synchronized boolean hasDurableLeases(int gatewayId) {
+        return appliedLeases.getOrDefault(gatewayId, List.of()).stream()
+                .anyMatch(lease -> lease.isDurable() && !isRevoked(lease));
+    }
+
     /** Pins a source for a reader: in its store, through a lease, or in the checkpoint that a lease has kept. */
     public PinResult pinSource(int sourceId, long timestampMicros) {
         SourceStore store = stores.findStore(sourceId);

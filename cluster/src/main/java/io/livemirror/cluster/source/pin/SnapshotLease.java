@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.pin;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.log.wal.Fields;
 import java.nio.ByteBuffer;
@@ -11,31 +12,53 @@ import java.util.List;
  *
  * @param isDurable whether the snapshot must outlive its replicas' processes, because its query cannot start again
  * @param processId of the session that holds it, or 0
+ * @param definitionVersion of the catalog that the snapshot was chosen with, or 0 below feature level 2
  */
-public record SnapshotLease(long id, long timestampMicros, BitSet sourceIds, boolean isDurable, int processId) {
+public record SnapshotLease(
+        long id, long timestampMicros, BitSet sourceIds, boolean isDurable, int processId, long definitionVersion) {
+    private static final int DURABLE_FLAG = 1;
+    private static final int VERSION_FLAG = 2;
+
     public static SnapshotLease create(
             long id, long timestampMicros, List<SourceDefinition> sources, boolean isDurable, int processId) {
         BitSet sourceIds = new BitSet();
         sources.forEach(source -> sourceIds.set(source.id()));
-        return new SnapshotLease(id, timestampMicros, sourceIds, isDurable, processId);
+        return new SnapshotLease(id, timestampMicros, sourceIds, isDurable, processId, 0);
+    }
+
+    /** Returns this lease with the definition version of {@code catalog}, if all nodes can decode that. */
+    public SnapshotLease withCatalog(Catalog catalog) {
+        long version = catalog.features().hasLevel2() ? catalog.definitionVersion() : 0;
+        return new SnapshotLease(id, timestampMicros, sourceIds, isDurable, processId, version);
     }
 
     static SnapshotLease decode(ByteBuffer source) {
+        long id = source.getLong();
+        long timestampMicros = source.getLong();
+        BitSet sourceIds = BitSet.valueOf(Fields.getBytes(source));
+        int flags = source.get();
         return new SnapshotLease(
-                source.getLong(),
-                source.getLong(),
-                BitSet.valueOf(Fields.getBytes(source)),
-                Fields.getBoolean(source),
-                source.getInt());
+                id,
+                timestampMicros,
+                sourceIds,
+                (flags & DURABLE_FLAG) != 0,
+                source.getInt(),
+                (flags & VERSION_FLAG) != 0 ? source.getLong() : 0);
     }
 
     int countEncodedBytes() {
-        return 2 * Long.BYTES + 2 * Integer.BYTES + Math.ceilDiv(sourceIds.length(), Byte.SIZE) + 1;
+        return (definitionVersion == 0 ? 2 : 3) * Long.BYTES
+                + 2 * Integer.BYTES
+                + Math.ceilDiv(sourceIds.length(), Byte.SIZE)
+                + 1;
     }
 
     void encode(ByteBuffer target) {
         Fields.putBytes(target.putLong(id).putLong(timestampMicros), sourceIds.toByteArray());
-        Fields.putBoolean(target, isDurable);
+        target.put((byte) ((isDurable ? DURABLE_FLAG : 0) | (definitionVersion == 0 ? 0 : VERSION_FLAG)));
         target.putInt(processId);
+        if (definitionVersion != 0) {
+            target.putLong(definitionVersion);
+        }
     }
 }
