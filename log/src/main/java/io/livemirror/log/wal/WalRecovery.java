@@ -31,6 +31,7 @@ final class WalRecovery {
     String corruption;
 
     private final BlockBuffer buffer = new BlockBuffer();
+    private final HeaderPool headerPool = new HeaderPool();
 
     WalRecovery(Disk disk, Path directory) throws IOException {
         NavigableMap<Long, Segment> segments = new TreeMap<>();
@@ -43,9 +44,24 @@ final class WalRecovery {
                 }
             }
         }
-        if (segments.isEmpty()) {
-            return;
+        if (!segments.isEmpty()) {
+            readSegments(segments, directory);
         }
+        for (Segment segment : openedSegments) {
+            // A file whose first write was torn has only frames of its previous use, which is older than the newest
+            // segment.
+            long generation = segment.generation == 0 ? findFrameGeneration(segment.file) : 0;
+            if (generation > newestGeneration) {
+                newestGeneration = generation;
+                corruption = "file=%s has an invalid frame at offset=0".formatted(segment.path);
+            }
+        }
+        if (corruption != null) {
+            LOGGER.error("The write-ahead log is corrupt: {}", corruption);
+        }
+    }
+
+    private void readSegments(NavigableMap<Long, Segment> segments, Path directory) throws IOException {
         Segment newest = segments.lastEntry().getValue();
         newestGeneration = newest.generation;
         SortedMap<Long, Integer> endOffsets = readHeader(readFirstFrame(newest.file), newest.path);
@@ -59,7 +75,6 @@ final class WalRecovery {
                 readSegment(segment, expected.getValue());
             }
             if (corruption != null) {
-                LOGGER.error("The write-ahead log is corrupt: {}", corruption);
                 break;
             }
         }
@@ -71,14 +86,30 @@ final class WalRecovery {
         // A process that was killed may have left readable records that are not durable.
         file.sync();
         ByteBuffer frame = readFirstFrame(file);
-        if (frame.hasRemaining()) {
-            long generation = frame.getLong(WalFormat.GENERATION_OFFSET);
-            long salt = frame.getLong(WalFormat.SALT_OFFSET);
-            if (WalFormat.isValidFrame(frame, 0, generation, salt)) {
-                return new Segment(path, file, generation, salt);
+        return frame.hasRemaining() && hasValidChecksum(frame, 0)
+                ? new Segment(
+                        path, file, frame.getLong(WalFormat.GENERATION_OFFSET), frame.getLong(WalFormat.SALT_OFFSET))
+                : new Segment(path, file, 0, 0);
+    }
+
+    /** Returns the generation of the first frame after the header that has a valid checksum, or 0. */
+    private long findFrameGeneration(DiskFile file) throws IOException {
+        int fileBytes = countBlockBytes(file);
+        ByteBuffer content = fileBytes == 0 ? ByteBuffer.allocate(0) : buffer.read(file, 0, fileBytes);
+        for (int offset = Disk.BLOCK_BYTES; offset < fileBytes; offset += Disk.BLOCK_BYTES) {
+            if (hasValidChecksum(content, offset)) {
+                return content.getLong(offset + WalFormat.GENERATION_OFFSET);
             }
         }
-        return new Segment(path, file, 0, 0);
+        return 0;
+    }
+
+    private static boolean hasValidChecksum(ByteBuffer content, int offset) {
+        return WalFormat.isValidFrame(
+                content,
+                offset,
+                content.getLong(offset + WalFormat.GENERATION_OFFSET),
+                content.getLong(offset + WalFormat.SALT_OFFSET));
     }
 
     private ByteBuffer readFirstFrame(DiskFile file) throws IOException {
@@ -153,10 +184,13 @@ final class WalRecovery {
         }
     }
 
-    private static void applyEntry(ByteBuffer frame, long framePosition, RecoveredGroup group, boolean isCopy) {
+    private void applyEntry(ByteBuffer frame, long framePosition, RecoveredGroup group, boolean isCopy) {
         long index = frame.getLong();
-        LogEntry entry =
-                new LogEntry(frame.getLong(), Fields.getBoolean(frame), Fields.getBytes(frame), LogEntry.NO_BYTES);
+        LogEntry entry = new LogEntry(
+                frame.getLong(),
+                Fields.getBoolean(frame),
+                headerPool.acquireHeader(Fields.getBytes(frame)),
+                LogEntry.NO_BYTES);
         int bodyBytes = frame.getInt();
         group.applyEntry(
                 index, new RecoveredGroup.StoredEntry(entry, bodyBytes, framePosition + frame.position()), isCopy);

@@ -36,6 +36,7 @@ public final class WriteAheadLog implements Closeable {
     private long releasedPosition;
     private boolean writing;
     private long writeStartNanos;
+    private boolean endsWithEntry;
 
     /** Receives the results of writes on the log thread. */
     public interface Listener {
@@ -130,6 +131,19 @@ public final class WriteAheadLog implements Closeable {
         });
     }
 
+    /**
+     * Queues an empty frame if the last one has an entry and is {@code idleNanos} old. Recovery takes damage to the last frame
+     * for a torn write, and so would discard saved entries without an error.
+     */
+    public void terminateIdleLog(long idleNanos) {
+        if (endsWithEntry
+                && !writing
+                && queuedRecords.isEmpty()
+                && environment.clock().getMonotonicNanos() - writeStartNanos >= idleNanos) {
+            append(new WalRecord.Release(releasedPosition));
+        }
+    }
+
     /** Allows the reuse of the segments before {@code position}, once the queued records are durable. */
     public void release(long position) {
         if (Segment.extractGeneration(position) > Segment.extractGeneration(releasedPosition)) {
@@ -199,8 +213,10 @@ public final class WriteAheadLog implements Closeable {
         listener.onWriteCompleted(getWriteAgeNanos());
         writing = false;
         durableRecordCount += records.size();
+        endsWithEntry = false;
         for (int index = 0; index < records.size(); index++) {
             if (records.get(index) instanceof WalRecord.Entry entry) {
+                endsWithEntry = true;
                 listener.onEntryDurable(entry, positions[index]);
             } else if (records.get(index) instanceof WalRecord.State state) {
                 listener.onStateDurable(state.groupId());

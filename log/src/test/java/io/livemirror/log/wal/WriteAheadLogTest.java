@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the write-ahead log on real files, with all executors on the test's thread. */
@@ -119,6 +120,42 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
         writeEntries(3, 3, 2);
         reopen(false);
         assertThat(wal.takeRecoveredGroup(GROUP_ID).getEntriesFrom(1)).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,0", "3,5", "3,9", "3,17", "3,26", "30,0", "30,9", "30,40"})
+    void corruptHeaderOfTheNewestSegmentIsCorruption(int entryCount, int offset) throws IOException {
+        writeEntries(1, entryCount, 1);
+        overwriteByte(Disk.LOCAL.listFiles(directory).getLast(), offset);
+
+        assertThatThrownBy(() -> reopen(false)).hasMessageContaining("has an invalid frame at offset=0");
+        reopen(true);
+        reopen(false);
+    }
+
+    @Test
+    void tornHeaderOfAReusedFileIsNotCorruption() throws IOException {
+        writeEntries(1, 30, 1);
+        wal.release(positions.get(30L));
+        writeEntries(31, 35, 1);
+        overwriteByte(Disk.LOCAL.listFiles(directory).getFirst(), 0);
+
+        reopen(false);
+        assertThat(wal.takeRecoveredGroup(GROUP_ID).getEntriesFrom(30)).hasSize(6);
+    }
+
+    @Test
+    void damagedLastEntryOfAnIdleLogIsCorruption() throws IOException {
+        writeEntries(1, 3, 1);
+        wal.terminateIdleLog(0);
+        wal.flush(this);
+        long endPosition = wal.getEndPosition();
+        wal.terminateIdleLog(0);
+        wal.flush(this);
+        assertThat(wal.getEndPosition()).isEqualTo(endPosition);
+        flipBit(3);
+
+        assertThatThrownBy(() -> reopen(false)).hasMessageContaining("has an invalid frame");
     }
 
     @Test
@@ -221,8 +258,12 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
 
     /** Damages the body of an entry in the first segment. */
     private void flipBit(long index) throws IOException {
-        try (DiskFile file = Disk.LOCAL.openFile(Disk.LOCAL.listFiles(directory).getFirst())) {
-            file.write(Segment.extractOffset(positions.get(index)), ByteBuffer.wrap(new byte[] {'c'}));
+        overwriteByte(Disk.LOCAL.listFiles(directory).getFirst(), Segment.extractOffset(positions.get(index)));
+    }
+
+    private static void overwriteByte(Path path, int offset) throws IOException {
+        try (DiskFile file = Disk.LOCAL.openFile(path)) {
+            file.write(offset, ByteBuffer.wrap(new byte[] {'c'}));
             file.sync();
         }
     }
