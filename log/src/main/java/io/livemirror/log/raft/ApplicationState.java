@@ -8,6 +8,8 @@ public enum ApplicationState {
     RECOVERING(0),
     /** It runs, but has lost a part of its state, so it should lead only if no member is serving. */
     DAMAGED(MemberFlags.DAMAGED),
+    /** It serves, but cannot write checkpoints, so it should lead only if no serving member can. */
+    CHECKPOINTS_FAIL(MemberFlags.SERVING | MemberFlags.CHECKPOINTS_FAIL),
     /** It has applied nearly all committed entries. */
     SERVING(MemberFlags.SERVING);
 

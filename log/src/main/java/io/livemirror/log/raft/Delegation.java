@@ -206,9 +206,11 @@ final class Delegation {
     long settleHeldBytes(int nodeId) {
         for (Peer peer : peers) {
             if (peer.nodeId == nodeId) {
-                boolean isInFlight = peer.responsive && peer.relayedIndex > peer.durableIndex;
+                // A peer that is ahead of this member raises relayedIndex beyond the log.
+                long relayedIndex = Math.min(peer.relayedIndex, log.getLastIndex());
+                boolean isInFlight = peer.responsive && relayedIndex > peer.durableIndex;
                 return peer.reader.discardLoadedEntries()
-                        + (isInFlight ? log.countBytes(peer.durableIndex, peer.relayedIndex) : 0);
+                        + (isInFlight ? log.countBytes(peer.durableIndex, relayedIndex) : 0);
             }
         }
         return 0;

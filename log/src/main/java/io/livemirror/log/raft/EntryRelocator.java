@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the entries of a group that cannot truncate, such as one without a quorum, to the end of the write-ahead log.
- * Segments are freed in order, so those entries would otherwise hold the segments of all other groups.
+ * Segments are freed in order, so those entries would otherwise hold the segments of all other groups. A node copies one
+ * group at a time, and only if that frees more than it writes, so copies never make further copies due.
  */
 final class EntryRelocator {
     /** A group is stalled once the others have written this fraction of the budget since its last entry. */
@@ -21,6 +22,9 @@ final class EntryRelocator {
     private static final int SPARSE_SIZE_RATIO = 1_000;
     /** Any group is copied if it holds this fraction of the budget, and the other groups have truncated most of that. */
     private static final int TRUNCATED_BUDGET_DIVISOR = 2;
+
+    /** Copies are written in frames of a quarter of this fraction of a segment, so that little of them is padding. */
+    private static final int WINDOW_SEGMENT_DIVISOR = 4;
 
     private final RaftGroup group;
     private final ReplicatedLog node;
@@ -45,8 +49,14 @@ final class EntryRelocator {
         reader = new EntryReader(group, wal);
     }
 
+    boolean isCopying() {
+        return copiedTable != null;
+    }
+
+    /** No group may be copying, and this one must hold the oldest live segment. */
     void startIfDue() {
-        if (copiedTable == null && isDue()) {
+        if (isDue()) {
+            group.markChanged();
             copiedTable = log.getEntries();
             startPosition = wal.getEndPosition();
             nextIndex = 0;
@@ -67,8 +77,10 @@ final class EntryRelocator {
         } else if (nextIndex > endIndex) {
             copiedTable = null;
             log.setFloorPosition(startPosition, log.getLastIndex() + 1);
+            node.startRelocation();
         } else {
-            List<LogEntry> entries = reader.read(nextIndex, endIndex, group.getWindowBytes());
+            List<LogEntry> entries =
+                    reader.read(nextIndex, endIndex, node.getOptions().segmentBytes() / WINDOW_SEGMENT_DIVISOR);
             for (LogEntry entry : entries) {
                 lastRecordNumber = wal.append(
                         new WalRecord.Entry(group.getGroupId(), nextIndex++, entry, WalRecord.Entry.COPY_WRITE_ID));
@@ -84,8 +96,18 @@ final class EntryRelocator {
         long sizeBytes = log.countBytes(log.getSnapshot().index(), durableIndex);
         long heldBytes = wal.countBytesSince(log.getFirstPosition());
         long idleBytes = wal.countBytesSince(log.getEntries().getPosition(durableIndex));
-        return idleBytes > Math.max(budgetBytes / STALLED_BUDGET_DIVISOR, STALLED_SIZE_RATIO * sizeBytes)
-                || heldBytes > Math.max(budgetBytes / SPARSE_BUDGET_DIVISOR, SPARSE_SIZE_RATIO * sizeBytes)
-                || (heldBytes > budgetBytes / TRUNCATED_BUDGET_DIVISOR && node.isMostlyTruncated(heldBytes));
+        LogSpace space = node.getSpace();
+        long segmentBytes = node.getOptions().segmentBytes();
+        if (space.getEntryBytes() >= heldBytes / 2) {
+            return false;
+        }
+        boolean isWorthCopying =
+                idleBytes > Math.max(budgetBytes / STALLED_BUDGET_DIVISOR, STALLED_SIZE_RATIO * sizeBytes)
+                        || heldBytes > Math.max(budgetBytes / SPARSE_BUDGET_DIVISOR, SPARSE_SIZE_RATIO * sizeBytes)
+                        || (heldBytes > budgetBytes / TRUNCATED_BUDGET_DIVISOR
+                                && (space.countPinnedBytes() > 0 || node.hasTruncatedHalfOf(heldBytes)))
+                        || (space.isDiskLow() && heldBytes > STALLED_SIZE_RATIO * sizeBytes + segmentBytes);
+        // A write that waits for disk space would block the entry that commits a checkpoint.
+        return isWorthCopying && node.measureUsableBytes() > sizeBytes + Math.min(sizeBytes, segmentBytes);
     }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.log.raft;
 
+import io.livemirror.log.wal.HeaderPool;
 import io.livemirror.log.wal.LogEntry;
 import java.util.Arrays;
 import java.util.Objects;
@@ -11,6 +12,8 @@ import java.util.Objects;
 final class EntryTable {
     private static final int INITIAL_CAPACITY = 16;
 
+    private final HeaderPool headerPool;
+    private long pooledHeaderBytes;
     private long firstIndex;
     private long startOffset;
     private int count;
@@ -21,7 +24,8 @@ final class EntryTable {
     private long[] positions = new long[INITIAL_CAPACITY];
     private long[] endOffsets = new long[INITIAL_CAPACITY];
 
-    EntryTable(long firstIndex) {
+    EntryTable(long firstIndex, HeaderPool headerPool) {
+        this.headerPool = headerPool;
         this.firstIndex = firstIndex;
     }
 
@@ -36,7 +40,8 @@ final class EntryTable {
         }
         terms[count] = entry.term();
         memberships[count] = entry.membership();
-        headers[count] = entry.header();
+        headers[count] = headerPool.acquireHeader(entry.header());
+        pooledHeaderBytes += HeaderPool.countPooledBytes(entry.header());
         bodies[count] = entry.body();
         positions[count] = position;
         endOffsets[count] = getEndOffset(getLastIndex()) + LogEntry.FIXED_BYTES + entry.header().length + bodyBytes;
@@ -88,6 +93,8 @@ final class EntryTable {
 
     void removeFrom(long index) {
         int slot = findSlot(index);
+        releaseHeaders(slot, count);
+        Arrays.fill(headers, slot, count, LogEntry.NO_BYTES);
         Arrays.fill(bodies, slot, count, LogEntry.NO_BYTES);
         count = slot;
     }
@@ -95,9 +102,27 @@ final class EntryTable {
     void removeThrough(long index) {
         int removedCount = index < firstIndex ? 0 : findSlot(index) + 1;
         startOffset = getEndOffset(index);
+        releaseHeaders(0, removedCount);
         resize(removedCount, Math.max(INITIAL_CAPACITY, count));
         count -= removedCount;
         firstIndex = index + 1;
+    }
+
+    /** Returns the size of this table's large headers, whether or not other tables share them. */
+    long getPooledHeaderBytes() {
+        return pooledHeaderBytes;
+    }
+
+    /** Gives up the table's share of the pool. Its entries stay readable, but it must not change any more. */
+    void releaseAllHeaders() {
+        releaseHeaders(0, count);
+    }
+
+    private void releaseHeaders(int startSlot, int endSlot) {
+        for (int slot = startSlot; slot < endSlot && pooledHeaderBytes > 0; slot++) {
+            headerPool.releaseHeader(headers[slot]);
+            pooledHeaderBytes -= HeaderPool.countPooledBytes(headers[slot]);
+        }
     }
 
     private void resize(int startSlot, int capacity) {

@@ -1,6 +1,7 @@
 package io.livemirror.log.raft;
 
 import io.livemirror.log.wal.Fields;
+import io.livemirror.log.wal.HeaderPool;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.log.wal.RecoveredGroup;
 import io.livemirror.log.wal.WalRecord;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class GroupLog {
     private final int groupId;
     private final WriteAheadLog wal;
+    private final HeaderPool headerPool;
+    private final long maxEntryCount;
     private long term;
     private boolean blank = true;
 
@@ -44,9 +47,11 @@ public final class GroupLog {
     /** A lower bound of the positions of all entries, while some are before {@code firstOrderedIndex}. */
     private long floorPosition;
 
-    GroupLog(int groupId, WriteAheadLog wal, List<Integer> initialVoterIds) {
+    GroupLog(int groupId, ReplicatedLog node, List<Integer> initialVoterIds) {
         this.groupId = groupId;
-        this.wal = wal;
+        wal = node.getWal();
+        headerPool = node.getHeaderPool();
+        maxEntryCount = node.getOptions().maxEntryCount();
         RecoveredGroup recovered = wal.takeRecoveredGroup(groupId);
         if (recovered == null) {
             snapshot = Snapshot.createEmpty(initialVoterIds);
@@ -58,7 +63,7 @@ public final class GroupLog {
             removalIndex = state.getLong();
             snapshot = Snapshot.decode(state);
         }
-        entries = new EntryTable(snapshot.index() + 1);
+        entries = new EntryTable(snapshot.index() + 1, headerPool);
         if (recovered != null) {
             floorPosition = Long.MAX_VALUE;
             for (RecoveredGroup.StoredEntry stored : recovered.getEntriesFrom(snapshot.index() + 1)) {
@@ -105,6 +110,16 @@ public final class GroupLog {
     /** Returns whether an entry, or a snapshot of some, is synced on this node. */
     public boolean hasDurableEntry() {
         return durableIndex > 0 && (hadDurableEntry || arePromisesDurable());
+    }
+
+    /** Returns whether large headers take half of the node's limit, so that the application should add none for now. */
+    public boolean hasExcessHeaders() {
+        return computeWeightedEntryCount() - getEntryCount() > maxEntryCount / 2;
+    }
+
+    /** Returns the number of ordinary entries that would take as much of the heap as this log's headers. */
+    long computeWeightedEntryCount() {
+        return getEntryCount() + entries.getPooledHeaderBytes() / LogOptions.HEAP_BYTES_PER_ENTRY;
     }
 
     long getTerm() {
@@ -240,7 +255,8 @@ public final class GroupLog {
         snapshot = newSnapshot;
         blank = false;
         firstOrderedIndex = 0;
-        entries = new EntryTable(snapshot.index() + 1);
+        entries.releaseAllHeaders();
+        entries = new EntryTable(snapshot.index() + 1, headerPool);
         durableIndex = snapshot.index();
         evictedIndex = snapshot.index();
         promiseRecordNumber = saveState(true);

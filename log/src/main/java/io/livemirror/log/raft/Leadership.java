@@ -89,13 +89,47 @@ final class Leadership {
     }
 
     boolean hasBackpressure() {
-        int fullCount = 0;
-        for (FollowerProgress follower : followers) {
-
-            fullCount += follower.hasFlag(MemberFlags.LOG_FULL) ? 1 : 0;
-        }
-        return fullCount > log.getVoterIds().size() - computeMajority()
+        return isBlockedBy(MemberFlags.LOG_FULL, 0)
                 || log.countBytes(group.getCommitIndex(), log.getLastIndex()) >= group.getWindowBytes();
+    }
+
+    /**
+     * Returns whether the members that have {@code flag} and the entry at {@code index} stop new data: they leave no majority,
+     * one of them stops the writer alone, or this leader is one of them and appends by itself.
+     */
+    boolean isBlockedBy(int flag, long index) {
+        int blockingCount = 0;
+        int ownFlags = group.computeFlags();
+        if (MemberFlags.contains(ownFlags, flag)) {
+            if (!group.isDelegated() || MemberFlags.contains(ownFlags, MemberFlags.STOPS_WRITER)) {
+                return true;
+            }
+            blockingCount++;
+        }
+        for (FollowerProgress follower : followers) {
+            if (follower.hasFlag(flag) && isCurrentVoter(follower, index)) {
+                if (follower.hasFlag(MemberFlags.STOPS_WRITER)) {
+                    return true;
+                }
+                blockingCount++;
+            }
+        }
+        return blockingCount > log.getVoterIds().size() - computeMajority();
+    }
+
+    /** Returns the flags of all responsive followers that vote and have the entry at {@code index}. */
+    int combineFlags(long index) {
+        return followers.stream()
+                .filter(follower -> isCurrentVoter(follower, index))
+                .mapToInt(follower -> follower.flags)
+                .reduce(0, (left, right) -> left | right);
+    }
+
+    List<Integer> listFollowersWithFlag(int flag) {
+        return followers.stream()
+                .filter(follower -> follower.hasFlag(flag))
+                .map(follower -> follower.nodeId)
+                .toList();
     }
 
     /** Returns the highest index that all responsive followers have stored. */
@@ -374,6 +408,10 @@ final class Leadership {
 
     private int computeMajority() {
         return log.getVoterIds().size() / 2 + 1;
+    }
+
+    private boolean isCurrentVoter(FollowerProgress follower, long index) {
+        return follower.responsive && follower.matchIndex >= index && isVoter(follower);
     }
 
     private boolean isVoter(FollowerProgress follower) {

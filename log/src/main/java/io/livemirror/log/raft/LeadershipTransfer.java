@@ -17,8 +17,12 @@ final class LeadershipTransfer {
     /** Less than that for not serving, because only a serving leader writes the checkpoint that frees the log. */
     private static final int LOG_FULL_PENALTY = 20;
 
+    private static final int CHECKPOINTS_FAIL_PENALTY = 35;
     private static final int DAMAGED_PENALTY = 50;
     private static final int NOT_SERVING_PENALTY = 100;
+    /** More than that for not serving, because nothing is saved unless the leader delegates the log to the writer. */
+    private static final int MISSES_WRITER_PENALTY = 200;
+
     private static final int LEAVING_PENALTY = 1_000;
     private static final int AVOIDS_LEADERSHIP_PENALTY = 10_000;
 
@@ -55,6 +59,10 @@ final class LeadershipTransfer {
             return;
         }
         int flags = group.computeFlags();
+        if (wouldRestartLargeTransaction()
+                && computePenalty(node.getNodeId(), flags & ~MemberFlags.LOG_FULL) < LOG_FULL_PENALTY) {
+            return;
+        }
         int penalty = computePenalty(node.getNodeId(), flags);
         successor = penalty >= LOG_FULL_PENALTY ? findFitterVoter(penalty) : findPreferredSuccessor(penalty);
         successorNotified = false;
@@ -73,7 +81,15 @@ final class LeadershipTransfer {
         }
     }
 
-    /** Returns the best replacement for a leader that is stopping, leaving, not serving or out of log space. */
+    /** A sender inside the leader starts its transaction again on the next one, so a large one might never end. */
+    private boolean wouldRestartLargeTransaction() {
+        OpenTransaction transaction = group.findOpenTransaction();
+        return !group.isDelegated()
+                && transaction != null
+                && transaction.countBytes() >= node.getOptions().segmentBytes();
+    }
+
+    /** Returns the best replacement for a leader that is stopping, leaving, not serving, or unable to save or free its log. */
     private @Nullable FollowerProgress findFitterVoter(int leaderPenalty) {
         int requiredTickCount = leaderPenalty >= AVOIDS_LEADERSHIP_PENALTY ? 1 : STABLE_TICK_COUNT;
         int bestPenalty = Math.min(leaderPenalty, AVOIDS_LEADERSHIP_PENALTY);
@@ -105,6 +121,18 @@ final class LeadershipTransfer {
         return group.getLog().getVoterIds().contains(follower.nodeId);
     }
 
+    /** Returns whether a writer reaches another member, but not this one. */
+    private boolean missesWriter(int nodeId, int flags) {
+        if (nodeId == node.getNodeId()
+                ? !group.hasLostWriter()
+                : MemberFlags.contains(flags, MemberFlags.HEARS_WRITER)) {
+            return false;
+        }
+        return MemberFlags.contains(group.computeFlags(), MemberFlags.HEARS_WRITER)
+                || followers.stream()
+                        .anyMatch(follower -> follower.responsive && follower.hasFlag(MemberFlags.HEARS_WRITER));
+    }
+
     private int computePenalty(int nodeId, int flags) {
         TargetMembership target = group.getTarget();
         int rank = target.servingIds().indexOf(nodeId);
@@ -112,6 +140,8 @@ final class LeadershipTransfer {
                 MemberFlags.contains(flags, MemberFlags.DAMAGED) ? DAMAGED_PENALTY : NOT_SERVING_PENALTY;
         return (rank >= 0 && MemberFlags.contains(flags, MemberFlags.SERVING) ? rank : notServingPenalty)
                 + (MemberFlags.contains(flags, MemberFlags.LOG_FULL) ? LOG_FULL_PENALTY : 0)
+                + (MemberFlags.contains(flags, MemberFlags.CHECKPOINTS_FAIL) ? CHECKPOINTS_FAIL_PENALTY : 0)
+                + (missesWriter(nodeId, flags) ? MISSES_WRITER_PENALTY : 0)
                 + (target.memberIds().contains(nodeId) ? 0 : LEAVING_PENALTY)
                 + (MemberFlags.contains(flags, MemberFlags.AVOIDS_LEADERSHIP) ? AVOIDS_LEADERSHIP_PENALTY : 0);
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * The limits of a node's replicated log.
  *
  * @param segmentBytes the size of a write-ahead log file
- * @param budgetBytes the size of the live write-ahead log above which leaders refuse new data
+ * @param budgetBytes the size of the live write-ahead log above which leaders refuse new data; see {@link LogSpace}
  * @param maxEntryCount the number of live entries, whose headers are on the heap, above which they do the same
  * @param totalWindowBytes is divided among the groups; see {@link RaftGroup#getWindowBytes}
  * @param electionTimeoutNanos how long an election may take, and a follower or a disk may be unresponsive
@@ -18,7 +18,7 @@ public record LogOptions(
     /** Below this, the segments that are partly live would be a large part of the budget. */
     public static final long MIN_BUDGET_BYTES = 512 << 20;
 
-    private static final int HEAP_BYTES_PER_ENTRY = 150;
+    static final int HEAP_BYTES_PER_ENTRY = 150;
     /** A group holds a window for replay and one for replication, and a read adds a part of one to each. */
     private static final double BODY_BYTES_PER_WINDOW_BYTE = 2.4;
 

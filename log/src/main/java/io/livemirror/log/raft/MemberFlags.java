@@ -11,13 +11,13 @@ final class MemberFlags {
     /** It appends the entries of a delegated log by itself, and needs them from no other member. */
     static final int DIRECT = 1 << 2;
 
-    /** Its write-ahead log exceeds the budget. */
+    /** Its write-ahead log has no room for this group. */
     static final int LOG_FULL = 1 << 3;
 
     /** It is stopping or its disk is stalled. */
     static final int AVOIDS_LEADERSHIP = 1 << 4;
 
-    /** It leads, and its application asks all members to delay new data. */
+    /** It asks all members to delay new data: for its application if it leads, or because an open transaction exhausts its node. */
     static final int STOPS_WRITER = 1 << 5;
 
     /** Its node is rebuilding the application of some group, or has just finished. */
@@ -25,6 +25,16 @@ final class MemberFlags {
 
     /** It runs the application, which has lost a part of its state. */
     static final int DAMAGED = 1 << 7;
+
+    /** See {@link TransactionVerdict} for this flag and the next two. */
+    static final int RETRY_TRANSACTION = 1 << 8;
+
+    static final int EXCEEDS_ENTRY_LIMIT = 1 << 9;
+    static final int EXCEEDS_DISK = 1 << 10;
+    /** Its application has failed to write the checkpoints that free the log. */
+    static final int CHECKPOINTS_FAIL = 1 << 11;
+    /** It has steady {@link WriterContact}. */
+    static final int HEARS_WRITER = 1 << 12;
 
     private MemberFlags() {}
 

@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
  * listener, which may append entries, and sends its messages.
  */
 public final class RaftGroup {
+    /** An election takes fewer heartbeat intervals than this. */
+    private static final int LEADERLESS_TICK_COUNT = 30;
+
     private final int groupId;
     private final ReplicatedLog node;
     private final GroupLog log;
     private final Elections elections;
     private final EntryRelocator relocator;
+    private final WriterContact writerContact;
     private final SendWindows sendWindows;
     private final List<Runnable> deferredSends = new ArrayList<>();
     private TargetMembership target;
@@ -44,6 +48,8 @@ public final class RaftGroup {
     private long sealingTerm;
     private long tenure;
     private @Nullable Leadership sealedLeadership;
+    private @Nullable OpenTransaction openTransaction;
+    private int leaderlessTickCount;
     private boolean changed;
     private boolean dropped;
 
@@ -53,10 +59,11 @@ public final class RaftGroup {
         this.target = target;
         this.confirmed = confirmed;
         incarnation = node.getRandom().nextLong() | 1;
-        log = new GroupLog(groupId, node.getWal(), target.initialVoterIds());
+        log = new GroupLog(groupId, node, target.initialVoterIds());
         commitIndex = log.getSnapshot().index();
         elections = new Elections(this, node, log);
         relocator = new EntryRelocator(this, node);
+        writerContact = new WriterContact(node.getNowNanos());
         sendWindows = new SendWindows(this, node);
         elections.scheduleCampaign();
     }
@@ -229,11 +236,71 @@ public final class RaftGroup {
 
     /** Returns whether this member should delay new data. It may still append the entries that free space. */
     public boolean hasBackpressure() {
-        if (node.hasBackpressure() || (hasApplicationBackpressure && leadership != null)) {
+        if (node.hasBackpressure(this) || (hasApplicationBackpressure && leadership != null)) {
             return true;
         }
         Delegation current = isDelegated() ? findDelegation() : null;
         return current != null ? current.hasBackpressure() : leadership != null && leadership.hasBackpressure();
+    }
+
+    /** Returns, on a leader, whether the members that have no room in their logs stop new data. */
+    public boolean isLogFull() {
+        return leadership != null && leadership.isBlockedBy(MemberFlags.LOG_FULL, 0);
+    }
+
+    /** Returns why {@link #isLogFull} holds. */
+    public String describeFullLog() {
+        return leadership == null || node.isFull(this)
+                ? node.describeFullLog(this)
+                : "the logs of nodes %s are full, by their log_budget, memory or disk space"
+                        .formatted(leadership.listFollowersWithFlag(MemberFlags.LOG_FULL));
+    }
+
+    /**
+     * Reports that the committed entries after {@code startIndex} are of the incomplete transaction {@code id}.
+     *
+     * @param blocksCheckpoint whether the earlier entries cannot be truncated either until it ends
+     */
+    public void setOpenTransaction(long id, long startIndex, boolean blocksCheckpoint) {
+        if (openTransaction == null || openTransaction.startIndex != startIndex) {
+            openTransaction = new OpenTransaction(log, id, startIndex);
+        }
+        openTransaction.blocksCheckpoint = blocksCheckpoint;
+    }
+
+    public void clearOpenTransaction() {
+        openTransaction = null;
+    }
+
+    public @Nullable OpenTransaction findOpenTransaction() {
+        // A snapshot can have replaced the log since the application's last report.
+        return openTransaction != null
+                        && openTransaction.startIndex >= log.getSnapshot().index()
+                        && openTransaction.startIndex < log.getLastIndex()
+                ? openTransaction
+                : null;
+    }
+
+    /** Returns, on a leader, the members' most severe verdict on the open transaction, if enough of them have one to stop it. */
+    public TransactionVerdict findVerdict() {
+        OpenTransaction transaction = findOpenTransaction();
+        if (leadership == null
+                || transaction == null
+                || !leadership.isBlockedBy(MemberFlags.RETRY_TRANSACTION, transaction.startIndex + 1)) {
+            return TransactionVerdict.CONTINUE;
+        }
+        return TransactionVerdict.fromFlags(
+                transaction.verdict.flags | leadership.combineFlags(transaction.startIndex + 1));
+    }
+
+    /** Reports a message of the writer to which the log is delegated, or of one that may become it. */
+    public void recordWriterMessage() {
+        writerContact.recordMessage(node.getNowNanos());
+    }
+
+    /** Returns whether this member has known no leader for longer than an election takes. */
+    public boolean isLeaderless() {
+        return leaderlessTickCount >= LEADERLESS_TICK_COUNT && getLeaderId() == 0;
     }
 
     /** Appends an entry and returns its index. It is lost if another leader replaces it before it is committed. */
@@ -348,7 +415,7 @@ public final class RaftGroup {
     /** Runs once per heartbeat interval. */
     void tick() {
         markChanged();
-        relocator.startIfDue();
+        leaderlessTickCount = getLeaderId() == 0 ? Math.min(leaderlessTickCount + 1, LEADERLESS_TICK_COUNT) : 0;
         Delegation current = findDelegation();
         if (current != null) {
             current.tick();
@@ -447,6 +514,14 @@ public final class RaftGroup {
         return confirmed || electionGuard.getAsBoolean();
     }
 
+    boolean hasLostWriter() {
+        return writerContact.isLost(node.getNowNanos());
+    }
+
+    EntryRelocator getRelocator() {
+        return relocator;
+    }
+
     void markDropped() {
         dropped = true;
         sendWindows.releaseShares();
@@ -519,7 +594,9 @@ public final class RaftGroup {
     int computeFlags() {
         Delegation current = findDelegation();
         return applicationState.flags
-                | node.computeFlags()
+                | node.computeFlags(this)
+                | (openTransaction == null ? 0 : openTransaction.verdict.flags)
+                | (writerContact.isSteady(node.getNowNanos()) ? MemberFlags.HEARS_WRITER : 0)
                 | (current != null && current.isDirect() ? MemberFlags.DIRECT : 0)
                 | (current != null && current.isLagging() ? MemberFlags.AVOIDS_LEADERSHIP : 0)
                 | (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)

@@ -1,6 +1,7 @@
 package io.livemirror.log.raft;
 
 import io.livemirror.core.time.ChangeStage;
+import io.livemirror.log.wal.HeaderPool;
 import io.livemirror.log.wal.WalEnvironment;
 import io.livemirror.log.wal.WalRecord;
 import io.livemirror.log.wal.WriteAheadLog;
@@ -9,6 +10,7 @@ import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,11 +49,12 @@ public final class ReplicatedLog implements Closeable {
     private final CatchUpWindows catchUpWindows = new CatchUpWindows();
 
     private final TransferSchedule transferSchedule;
+    private final HeaderPool headerPool = new HeaderPool();
+    private final LogSpace space;
+    private final TransactionArbiter arbiter;
     private IntConsumer unknownGroupHandler = _ -> {};
-    private BooleanSupplier diskSpaceCheck = () -> true;
     private long nextTickNanos;
     private long nextDeadlineNanos;
-    private long entryCount;
     private boolean stopping;
     private boolean diskStalled;
     private boolean isWarmingUp;
@@ -69,6 +72,8 @@ public final class ReplicatedLog implements Closeable {
         nodeId = transport.getLocalNodeId();
         wal = new WriteAheadLog(environment, options.segmentBytes(), replicated);
         this.transport = transport;
+        space = new LogSpace(wal, options, headerPool);
+        arbiter = new TransactionArbiter(space, wal, options);
         outbox = new Outbox(transport);
         nextTickNanos = getNowNanos();
         nextDeadlineNanos = nextTickNanos;
@@ -106,7 +111,7 @@ public final class ReplicatedLog implements Closeable {
 
     /** Sets the check that the disk has room for new data. While it fails, the log counts as full. */
     public void setDiskSpaceCheck(BooleanSupplier check) {
-        diskSpaceCheck = check;
+        space.setDiskSpaceCheck(check);
     }
 
     /** Discards a group for ever. */
@@ -114,6 +119,7 @@ public final class ReplicatedLog implements Closeable {
         RaftGroup group = groups.remove(groupId);
         if (group != null) {
             group.markDropped();
+            group.getLog().getEntries().releaseAllHeaders();
         }
         wal.takeRecoveredGroup(groupId);
         wal.append(new WalRecord.Drop(groupId));
@@ -186,14 +192,15 @@ public final class ReplicatedLog implements Closeable {
         }
     }
 
-    boolean hasBackpressure() {
-        return isFull()
+    boolean hasBackpressure(RaftGroup group) {
+        return isFull(group)
                 || wal.getUnsyncedBytes()
                         > Math.clamp(2 * options.totalWindowBytes(), MIN_UNSYNCED_BYTES, MAX_UNSYNCED_BYTES);
     }
 
-    int computeFlags() {
-        return (isFull() ? MemberFlags.LOG_FULL : 0)
+    int computeFlags(RaftGroup group) {
+        return (isFull(group) ? MemberFlags.LOG_FULL : 0)
+                | (arbiter.stopsWriter(group) && !diskStalled ? MemberFlags.STOPS_WRITER : 0)
                 | (stopping || diskStalled ? MemberFlags.AVOIDS_LEADERSHIP : 0)
                 | (isWarmingUp ? MemberFlags.WARMING_UP : 0);
     }
@@ -204,17 +211,48 @@ public final class ReplicatedLog implements Closeable {
 
     double computeRetention(GroupLog log) {
         // A group is responsible for the node's entries only if it has at least an equal share of them.
-        long sharedEntryCount = Math.min(entryCount, log.getEntryCount() * groups.size());
+        long sharedEntryCount = Math.min(space.countEntries(), log.computeWeightedEntryCount() * groups.size());
         return Math.max(
                 (double) wal.countBytesSince(log.getFirstPosition()) / options.budgetBytes(),
                 (double) sharedEntryCount / options.maxEntryCount());
     }
 
-    /** Returns whether some group has truncated the older half of the last {@code heldBytes}, and most of them are free. */
-    boolean isMostlyTruncated(long heldBytes) {
-        List<GroupLog> logs = groups.values().stream().map(RaftGroup::getLog).toList();
-        return logs.stream().anyMatch(log -> wal.countBytesSince(log.getFirstPosition()) < heldBytes / 2)
-                && logs.stream().mapToLong(GroupLog::countAllBytes).sum() < heldBytes / 2;
+    /** Returns whether some group has truncated the older half of the last {@code heldBytes}. */
+    boolean hasTruncatedHalfOf(long heldBytes) {
+        return groups.values().stream().anyMatch(group -> countHeldBytes(group) < heldBytes / 2);
+    }
+
+    /** Starts copying a group that holds the oldest live segment, if that is due and no other is being copied. */
+    void startRelocation() {
+        if (groups.values().stream().anyMatch(group -> group.getRelocator().isCopying())) {
+            return;
+        }
+        long heldBytes =
+                groups.values().stream().mapToLong(this::countHeldBytes).max().orElse(0);
+        for (RaftGroup group : groups.values()) {
+            if (countHeldBytes(group) == heldBytes) {
+                group.getRelocator().startIfDue();
+                if (group.getRelocator().isCopying()) {
+                    return;
+                }
+            }
+        }
+    }
+
+    long measureUsableBytes() {
+        try {
+            return environment.disk().getUsableBytes(environment.directory());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    LogSpace getSpace() {
+        return space;
+    }
+
+    HeaderPool getHeaderPool() {
+        return headerPool;
     }
 
     boolean isStopping() {
@@ -262,10 +300,20 @@ public final class ReplicatedLog implements Closeable {
         return transferSchedule;
     }
 
-    private boolean isFull() {
-        return wal.getLiveBytes() > options.budgetBytes()
-                || entryCount > options.maxEntryCount()
-                || !diskSpaceCheck.getAsBoolean();
+    /** Returns why {@link #isFull} holds for {@code group}. */
+    String describeFullLog(RaftGroup group) {
+        return arbiter.isDeferred(group)
+                ? "the log of node %d has no room for this transaction until a larger one of another source ends"
+                        .formatted(nodeId)
+                : "the log of node %d is full: %s".formatted(nodeId, space.describeLimit());
+    }
+
+    boolean isFull(RaftGroup group) {
+        return space.isFull() || arbiter.isDeferred(group);
+    }
+
+    private long countHeldBytes(RaftGroup group) {
+        return wal.countBytesSince(group.getLog().getFirstPosition());
     }
 
     private void tick() {
@@ -275,7 +323,6 @@ public final class ReplicatedLog implements Closeable {
         }
         isWarmingUp = transferSchedule.isWarmingUp(getNowNanos());
         catchUpWindows.clear();
-        entryCount = 0;
         long firstPosition = wal.getEndPosition();
         // The first group that wants a transfer gets it. A small one lets a restarted successor compile its code.
         List<RaftGroup> smallestFirst = new ArrayList<>(groups.values());
@@ -284,9 +331,12 @@ public final class ReplicatedLog implements Closeable {
             group.tick();
             GroupLog log = group.getLog();
             firstPosition = Math.min(firstPosition, log.getFirstPosition());
-            entryCount += log.getEntryCount();
         }
+        space.measureUsage(smallestFirst);
+        arbiter.assignVerdicts(smallestFirst);
+        startRelocation();
         wal.release(firstPosition);
+        wal.terminateIdleLog(options.getHeartbeatNanos() / 2);
     }
 
     private final class Receiver implements MessageReceiver {

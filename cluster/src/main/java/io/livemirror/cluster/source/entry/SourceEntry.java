@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.entry;
 
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
 
 /** The header of one entry in a source's log. Everything that replay depends on is such an entry. */
 public sealed interface SourceEntry {
@@ -10,6 +10,11 @@ public sealed interface SourceEntry {
         return this instanceof Abandon
                 || this instanceof Finish
                 || (this instanceof Skip skip && !skip.insideTransaction());
+    }
+
+    /** Returns whether the uploader must replay the entry before it starts another checkpoint. */
+    default boolean controlsCheckpoints() {
+        return this instanceof AssignUploader || this instanceof Checkpoint;
     }
 
     /** Returns whether the leader writes the entry, also during an epoch. */
@@ -69,12 +74,13 @@ public sealed interface SourceEntry {
     record Abandon() implements SourceEntry {}
 
     /**
-     * New table definitions, which the body holds.
+     * New table definitions, which the body holds. If they take several entries, all but the last repeat the log's
+     * {@code catalogVersion}.
      *
      * @param tableVersions the version of each table that exists afterwards
      * @param droppedTableIds the tables that no longer exist
      */
-    record Tables(long catalogVersion, SortedMap<Integer, Integer> tableVersions, List<Integer> droppedTableIds)
+    record Tables(long catalogVersion, Map<Integer, Integer> tableVersions, List<Integer> droppedTableIds)
             implements SourceEntry {}
 
     /** No transaction follows. */

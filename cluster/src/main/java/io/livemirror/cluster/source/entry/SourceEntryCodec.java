@@ -1,10 +1,12 @@
 package io.livemirror.cluster.source.entry;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SequenceWriter;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.wal.Fields;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -12,8 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,7 @@ public final class SourceEntryCodec {
                         + 2 * tables.tableVersions().size()
                         + tables.droppedTableIds().size();
                 ByteBuffer target = allocate(TABLES, Long.BYTES + intCount * Integer.BYTES);
-                putVersions(target.putLong(tables.catalogVersion()), tables.tableVersions());
+                TableVersions.encode(target.putLong(tables.catalogVersion()), tables.tableVersions());
                 target.putInt(tables.droppedTableIds().size());
                 tables.droppedTableIds().forEach(target::putInt);
                 yield target;
@@ -104,7 +104,7 @@ public final class SourceEntryCodec {
             case TABLES ->
                 new SourceEntry.Tables(
                         source.getLong(),
-                        getVersions(source),
+                        TableVersions.decode(source),
                         Stream.generate(source::getInt).limit(source.getInt()).toList());
             case CHECKPOINT -> new SourceEntry.Checkpoint(source.getLong(), getText(source));
             case PART -> new SourceEntry.Part(Fields.getBoolean(source));
@@ -133,7 +133,7 @@ public final class SourceEntryCodec {
         state.progress().encode(target.put(VERSION));
         Fields.putBoolean(target, state.insideTransaction());
         Fields.putBoolean(target, state.finished());
-        putVersions(target.putLong(state.catalogVersion()), state.tableVersions());
+        TableVersions.encode(target.putLong(state.catalogVersion()), state.tableVersions());
         state.epoch().encode(target);
         Fields.putBytes(target, name);
         return Arrays.copyOf(target.array(), target.position());
@@ -149,19 +149,27 @@ public final class SourceEntryCodec {
                 Fields.getBoolean(source),
                 Fields.getBoolean(source),
                 source.getLong(),
-                getVersions(source),
+                TableVersions.decode(source),
                 data[0] == 1 ? Epoch.NONE : Epoch.decode(source));
         String name = getText(source);
         return new SourceSnapshot(state, name.isEmpty() ? null : name);
     }
 
-    /** Returns the body of a {@link SourceEntry.Tables}. */
-    public static byte[] encodeSchemas(List<TableSchema> schemas) {
-        try {
-            return MAPPER.writeValueAsBytes(schemas);
+    /** The body of a {@link SourceEntry.Tables}, which has {@code schemaCount} definitions. */
+    public record EncodedSchemas(byte[] body, int schemaCount) {}
+
+    /** Encodes the first of {@code schemas}, until they exceed {@code maxBytes}. */
+    public static EncodedSchemas encodeSchemas(List<TableSchema> schemas, int maxBytes) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        int schemaCount = 0;
+        try (SequenceWriter writer = MAPPER.writer().writeValuesAsArray(output)) {
+            while (schemaCount < schemas.size() && output.size() <= maxBytes) {
+                writer.write(schemas.get(schemaCount++)).flush();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        return new EncodedSchemas(output.toByteArray(), schemaCount);
     }
 
     public static List<TableSchema> decodeSchemas(byte[] body) {
@@ -183,19 +191,6 @@ public final class SourceEntryCodec {
             throw LivemirrorException.createUnsupported("a log entry with formatVersion=" + version);
         }
         return source;
-    }
-
-    private static void putVersions(ByteBuffer target, SortedMap<Integer, Integer> versions) {
-        target.putInt(versions.size());
-        versions.forEach((tableId, version) -> target.putInt(tableId).putInt(version));
-    }
-
-    private static SortedMap<Integer, Integer> getVersions(ByteBuffer source) {
-        SortedMap<Integer, Integer> versions = new TreeMap<>();
-        for (int remaining = source.getInt(); remaining > 0; remaining--) {
-            versions.put(source.getInt(), source.getInt());
-        }
-        return versions;
     }
 
     private static String getText(ByteBuffer source) {

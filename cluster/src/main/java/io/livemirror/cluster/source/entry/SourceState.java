@@ -1,8 +1,7 @@
 package io.livemirror.cluster.source.entry;
 
 import io.livemirror.log.raft.GroupLog;
-import java.util.Collections;
-import java.util.SortedMap;
+import java.util.Map;
 
 /**
  * The state that follows from the headers of a prefix of a source's log.
@@ -15,10 +14,10 @@ public record SourceState(
         boolean insideTransaction,
         boolean finished,
         long catalogVersion,
-        SortedMap<Integer, Integer> tableVersions,
+        Map<Integer, Integer> tableVersions,
         Epoch epoch) {
     public static final SourceState INITIAL =
-            new SourceState(SourceProgress.INITIAL, false, false, 0, Collections.emptySortedMap(), Epoch.NONE);
+            new SourceState(SourceProgress.INITIAL, false, false, 0, Map.of(), Epoch.NONE);
 
     public SourceState apply(SourceEntry entry) {
         Epoch next = epoch.apply(entry);

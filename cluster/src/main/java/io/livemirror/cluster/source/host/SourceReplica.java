@@ -55,6 +55,8 @@ final class SourceReplica {
     private final LogTail tail;
     private final IngestCoordinator ingest;
     private final ReplicaRecovery recovery;
+    private final CheckpointFailures checkpointFailures;
+    private final StallMonitor stalls;
     private SourceDefinition definition;
 
     private @Nullable ReplaySession session;
@@ -74,6 +76,8 @@ final class SourceReplica {
         tail = new LogTail(group, node.getNodeId(), node.getExchange()::getHorizonMicros);
         ingest = new IngestCoordinator(group, tail, node.getIngestEnvironment());
         recovery = new ReplicaRecovery(node, group, committed);
+        checkpointFailures = new CheckpointFailures(group, node.getReplayEnvironment());
+        stalls = new StallMonitor(group, node.getClock());
         group.setListener(this::advanceReplica);
     }
 
@@ -181,6 +185,7 @@ final class SourceReplica {
             session.setLive(isUpToDate || control != null);
         }
         long submittedIndex = session == null ? group.getCommitIndex() : session.getSubmittedIndex();
+        checkpointFailures.followSession(session);
         group.setApplicationState(computeApplicationState(), submittedIndex);
         group.setApplicationBackpressure(
                 cannotWriteCheckpoint() && group.computeOwnShare() > MAX_LOG_SHARE_WITHOUT_CHECKPOINT);
@@ -200,7 +205,9 @@ final class SourceReplica {
             return ApplicationState.DAMAGED;
         }
         if (isUpToDate) {
-            return ApplicationState.SERVING;
+            return checkpointFailures.findError() == null
+                    ? ApplicationState.SERVING
+                    : ApplicationState.CHECKPOINTS_FAIL;
         }
         return session != null && replayError == null ? ApplicationState.RECOVERING : ApplicationState.ABSENT;
     }
@@ -319,6 +326,9 @@ final class SourceReplica {
         } else if (error == null) {
             error = session == null || replayError != null ? replayError : session.getCheckpointError();
         }
+        error = error == null ? recovery.findError() : error;
+        error = error == null && group.isLeader() ? checkpointFailures.findError() : error;
+        String stallError = stalls.findError(committed.getState());
         return new ReplicaReport(
                 definition.id(),
                 group.getLeaderId(),
@@ -331,7 +341,7 @@ final class SourceReplica {
                 committed.getState().catalogVersion(),
                 ingest.hasSender(),
                 publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
-                error == null ? recovery.findError() : error,
+                error == null ? stallError : error,
                 isCorruptionError);
     }
 

@@ -106,6 +106,12 @@ final class BatchAppender {
                 || valid.header().getLastSequence() <= state.progress().sequence()) {
             return batch.error == null;
         }
+        // A part of a large DDL transaction does not name its catalog version.
+        for (var written : valid.tables()) {
+            if (ControlWriter.isLoggedAhead(state, catalog, written.tableId())) {
+                return false;
+            }
+        }
         // A sender with a position follows the catalog itself, and reloads a table whose changes were skipped.
         batch.error =
                 batch.position.equals(SenderPosition.NONE) ? DefinitionCheck.findError(valid.tables(), catalog) : null;

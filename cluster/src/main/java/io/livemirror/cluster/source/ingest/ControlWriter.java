@@ -24,6 +24,9 @@ import java.util.function.LongConsumer;
  * they go through the sender. For the log thread.
  */
 public final class ControlWriter {
+    /** Every source logs a large DDL transaction at the same time, and each entry is copied for each member. */
+    private static final int MAX_TABLES_BODY_BYTES = 128 << 10;
+
     final long tenure;
 
     private final RaftGroup group;
@@ -35,6 +38,11 @@ public final class ControlWriter {
     private SourceState definitions;
 
     private long comparedCatalogVersion;
+    /** The last Tables entry that this writer has submitted, or {@link Long#MAX_VALUE} until it is in the log. */
+    private long tablesIndex;
+
+    private boolean isSplitting;
+    private boolean hasPendingDefinitions;
 
     private record Request(ControlToken token, LongConsumer indexListener) {}
 
@@ -53,6 +61,11 @@ public final class ControlWriter {
 
     boolean hasRequests() {
         return !requests.isEmpty();
+    }
+
+    /** Returns whether a queued entry commits a checkpoint, or is needed to start one. */
+    boolean hasCheckpointRequest() {
+        return requests.stream().anyMatch(request -> request.token().entry().controlsCheckpoints());
     }
 
     void completeRequest(long index) {
@@ -82,22 +95,40 @@ public final class ControlWriter {
         sentCount = requestCount;
     }
 
-    /** Submits what {@code catalog} says of the tables and of this source, unless the log knows more. */
+    /** Submits what {@code catalog} says of the tables and of this source, unless the log knows more. It can take several calls. */
     void submitDefinitions(Catalog catalog) {
         if (catalog.version() <= comparedCatalogVersion) {
             return;
         }
-        comparedCatalogVersion = catalog.version();
-        if (catalog.version() > definitions.catalogVersion()) {
-            submitTables(catalog);
+        hasPendingDefinitions = catalog.version() > definitions.catalogVersion() && !trySubmitTables(catalog);
+        if (hasPendingDefinitions) {
+            return;
         }
+        comparedCatalogVersion = catalog.version();
         SourceDefinition source = catalog.sources().get(group.getGroupId());
         if (source != null && source.finished() && !definitions.finished()) {
             submitEntry(new SourceEntry.Finish(), LogEntry.NO_BYTES, _ -> {});
         }
     }
 
-    private void submitTables(Catalog catalog) {
+    /** Returns whether the catalog has definitions that have not been submitted. */
+    boolean hasPendingDefinitions() {
+        return hasPendingDefinitions;
+    }
+
+    /**
+     * Submits at most one entry, and returns whether the log then has the definitions of {@code catalog}. While the previous
+     * one is not committed, or the headers need a checkpoint, the changes of later statements accumulate for a single entry.
+     */
+    private boolean trySubmitTables(Catalog catalog) {
+        if (group.getCommitIndex() < tablesIndex
+                || group.getLog().hasExcessHeaders()
+                || (isSplitting && group.hasBackpressure())) {
+            return false;
+        }
+        if (hasLaterDefinitions(catalog)) {
+            return false;
+        }
         SortedMap<Integer, Integer> versions = new TreeMap<>();
         List<TableSchema> changedSchemas = new ArrayList<>();
         for (TableDefinition table : catalog.tables().values()) {
@@ -107,15 +138,45 @@ public final class ControlWriter {
                 changedSchemas.add(schema);
             }
         }
-        if (!versions.equals(definitions.tableVersions())
-                || catalog.definitionVersion() > definitions.catalogVersion()) {
-            List<Integer> droppedIds = definitions.tableVersions().keySet().stream()
-                    .filter(tableId -> !versions.containsKey(tableId))
-                    .toList();
-            submitEntry(
-                    new SourceEntry.Tables(catalog.version(), versions, droppedIds),
-                    SourceEntryCodec.encodeSchemas(changedSchemas),
-                    _ -> {});
+        if (versions.equals(definitions.tableVersions())
+                && catalog.definitionVersion() <= definitions.catalogVersion()) {
+            return true;
         }
+        SourceEntryCodec.EncodedSchemas encoded = SourceEntryCodec.encodeSchemas(
+                changedSchemas, catalog.features().hasLevel2() ? MAX_TABLES_BODY_BYTES : Integer.MAX_VALUE);
+        isSplitting = encoded.schemaCount() < changedSchemas.size();
+        SourceEntry.Tables entry = isSplitting
+                ? createPartialEntry(changedSchemas.subList(0, encoded.schemaCount()))
+                : new SourceEntry.Tables(
+                        catalog.version(),
+                        versions,
+                        definitions.tableVersions().keySet().stream()
+                                .filter(tableId -> !versions.containsKey(tableId))
+                                .toList());
+        tablesIndex = Long.MAX_VALUE;
+        submitEntry(entry, encoded.body(), index -> tablesIndex = index);
+        return !isSplitting;
+    }
+
+    /** A DDL statement returns once the log has its catalog version, so only the last entry may name that. */
+    private SourceEntry.Tables createPartialEntry(List<TableSchema> schemas) {
+        SortedMap<Integer, Integer> versions = new TreeMap<>(definitions.tableVersions());
+        schemas.forEach(schema -> versions.put(schema.id(), schema.version()));
+        return new SourceEntry.Tables(definitions.catalogVersion(), versions, List.of());
+    }
+
+    /** Returns whether an earlier leader has logged a part of a catalog that is newer than {@code catalog}. */
+    private boolean hasLaterDefinitions(Catalog catalog) {
+        return definitions.tableVersions().keySet().stream()
+                .anyMatch(tableId -> isLoggedAhead(definitions, catalog, tableId));
+    }
+
+    /** Returns whether the log, which has {@code state}, knows a later definition of the table than {@code catalog}. */
+    static boolean isLoggedAhead(SourceState state, Catalog catalog, int tableId) {
+        TableDefinition table = catalog.tables().get(tableId);
+        return table == null
+                ? tableId >= catalog.nextId() && state.tableVersions().containsKey(tableId)
+                : state.tableVersions().getOrDefault(tableId, 0)
+                        > table.schema().version();
     }
 }

@@ -3,7 +3,11 @@ package io.livemirror.cluster.source.ingest;
 import io.livemirror.cluster.source.entry.Epoch;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceProgress;
+import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.log.raft.OpenTransaction;
 import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.raft.TransactionVerdict;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.ingest.StreamMessage;
 import java.util.Comparator;
@@ -21,8 +25,10 @@ final class EpochController {
     /** While the leader waits for an item, it seals the epoch after this long without any message of the sender. */
     private static final long SILENCE_TIMEOUT_MICROS = 750_000;
 
-    /** It also does after this long without an appended item, as when the log is full and the item is a checkpoint. */
+    /** It also does after this long without an appended item, as when the log is full. */
     private static final long STALL_TIMEOUT_MICROS = 2_000_000;
+    /** It waits only this long for a checkpoint at a full log, because the batches before that item wait for the checkpoint. */
+    private static final long FULL_LOG_TIMEOUT_MICROS = 50_000;
 
     private static final long MAX_WAIT_MICROS = 10_000_000;
 
@@ -43,10 +49,10 @@ final class EpochController {
     private long progressItemCount;
     private boolean hasRequestedClose;
     private boolean hasSentOpened;
-    private boolean hasControlInTransaction;
-    private boolean mustAbandon;
-    private long unblockedMicros;
-    private long blockedBatchCount = Long.MIN_VALUE;
+    /** The incomplete transaction that must be abandoned, or 0. */
+    private long abandonedSequence;
+    /** The last Abandon entry that this leader has appended. */
+    private long abandonIndex;
 
     EpochController(RaftGroup group, LogTail tail, IngestEnvironment environment, Map<Long, RemoteStream> streams) {
         this.group = group;
@@ -63,7 +69,6 @@ final class EpochController {
         group.drainBarrierRequests(
                 listener -> control.submitEntry(new SourceEntry.Barrier(), LogEntry.NO_BYTES, listener));
         RemoteStream candidate = answerRequests();
-        mustAbandon = isTransactionBlocked();
         if (group.isDelegated()) {
             superviseSender(candidate, local != null);
         } else if (group.canAppend()) {
@@ -75,6 +80,9 @@ final class EpochController {
                 closeEpoch();
             }
             control.appendEntries();
+            if (control.hasPendingDefinitions()) {
+                return;
+            }
             if (local != null && hasLocalSender && !local.isOpened()) {
                 appendOpen(0, new StreamMessage.OpenRequest(getEpoch().open().generation() + 1, 0, false, 0, 0));
                 local.open(group, tail);
@@ -85,20 +93,53 @@ final class EpochController {
     }
 
     /**
-     * Replay stops before an incomplete transaction, and so before the later entry that assigns the uploader. If the transaction
-     * waits for a full log, only abandoning it allows the checkpoint that frees the log. The sender then sends it again.
+     * Marks the incomplete transaction for abandonment if the members ask for that. A remote sender then sends it again by itself,
+     * and a local one in its next stream. Returns the error if the transaction is refused instead, or else null.
      */
-    private boolean isTransactionBlocked() {
-        hasControlInTransaction =
-                tail.getState().insideTransaction() && (hasControlInTransaction || control.hasRequests());
-        long nowMicros = environment.clock().getMicros();
-        if (!hasControlInTransaction
-                || (!mustAbandon && !group.hasBackpressure())
-                || getEpoch().batchCount() != blockedBatchCount) {
-            unblockedMicros = nowMicros;
-            blockedBatchCount = getEpoch().batchCount();
+    @Nullable
+    LivemirrorException applyVerdict(@Nullable LocalStream local) {
+        SourceState state = tail.getState();
+        long sequence = state.progress().sequence() + 1;
+        OpenTransaction transaction = group.findOpenTransaction();
+        if (!state.insideTransaction() || abandonedSequence != sequence) {
+            abandonedSequence = 0;
         }
-        return nowMicros - unblockedMicros > STALL_TIMEOUT_MICROS;
+        // The verdict is about the committed entries, which an uncommitted one may have abandoned already.
+        if (mustAbandon()
+                || !state.insideTransaction()
+                || transaction == null
+                || transaction.getId() != sequence
+                || group.getCommitIndex() < abandonIndex) {
+            return null;
+        }
+        TransactionVerdict verdict = group.findVerdict();
+        if (verdict == TransactionVerdict.CONTINUE) {
+            return null;
+        }
+        LOGGER.warn(
+                "Abandoning sequence={} of sourceId={} after byteCount={}, because it blocks a full log: verdict={}",
+                sequence,
+                group.getGroupId(),
+                transaction.countBytes(),
+                verdict);
+        abandonedSequence = sequence;
+        LivemirrorException error =
+                verdict == TransactionVerdict.RETRY ? null : IngestErrors.createOversized(verdict, transaction);
+        RemoteStream sender = streams.get(getEpoch().open().senderId());
+        if (local != null && local.isOpened()) {
+            if (error == null) {
+                local.redirect(group.getLeaderId());
+            } else {
+                local.reject(error);
+            }
+        } else if (sender != null && error != null) {
+            sender.reject(error);
+        }
+        return error;
+    }
+
+    private boolean mustAbandon() {
+        return abandonedSequence != 0;
     }
 
     /** Answers the requests that need no new epoch, and returns the sender that should get the next one, or null. */
@@ -151,7 +192,7 @@ final class EpochController {
             return;
         }
         if (sender == null
-                || mustAbandon
+                || mustAbandon()
                 || (!sender.isConnected() && (needsClose || nowMicros - sender.contactMicros > RESUME_TIMEOUT_MICROS))
                 || (needsClose && sender.isRefusedAfter(epoch))) {
             group.sealTerm();
@@ -170,6 +211,9 @@ final class EpochController {
         } else if (epoch.itemCount() != progressItemCount && nowMicros - waitStartMicros < MAX_WAIT_MICROS) {
             progressMicros = nowMicros;
         } else if (nowMicros - progressMicros > STALL_TIMEOUT_MICROS
+                || (nowMicros - progressMicros > FULL_LOG_TIMEOUT_MICROS
+                        && control.hasCheckpointRequest()
+                        && group.isLogFull())
                 || nowMicros - Math.max(progressMicros, sender.contactMicros) > SILENCE_TIMEOUT_MICROS) {
             LOGGER.info(
                     "Sealing the epoch of sourceId={}: no item was appended for {} ms",
@@ -184,7 +228,7 @@ final class EpochController {
         if (!getEpoch().closed()) {
             tail.appendEntry(new SourceEntry.Close(), LogEntry.NO_BYTES);
         }
-        if (mustAbandon
+        if (mustAbandon()
                 || getEpoch().open().senderId() == 0
                 || environment.clock().getMicros() - lastOpenMicros > RESUME_TIMEOUT_MICROS) {
             abandonTransaction();
@@ -193,7 +237,8 @@ final class EpochController {
 
     private void abandonTransaction() {
         if (tail.getState().insideTransaction()) {
-            tail.appendEntry(new SourceEntry.Abandon(), LogEntry.NO_BYTES);
+            abandonIndex = tail.appendEntry(new SourceEntry.Abandon(), LogEntry.NO_BYTES);
+            abandonedSequence = 0;
         }
     }
 

@@ -6,6 +6,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
+import io.livemirror.protocol.ingest.Envelope;
 import io.livemirror.protocol.ingest.StreamMessage;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,6 +35,8 @@ public final class IngestCoordinator {
     private @Nullable LocalStream local;
     private @Nullable String error;
     private long errorSequence;
+    /** Whether {@code error} is the group's decision, and so outlasts this member's leadership. */
+    private boolean isErrorFinal;
 
     public IngestCoordinator(RaftGroup group, LogTail tail, IngestEnvironment environment) {
         this.group = group;
@@ -60,6 +63,9 @@ public final class IngestCoordinator {
         RemoteStream stream =
                 streams.computeIfAbsent(incoming.envelope.senderId(), _ -> new RemoteStream(incoming, itemMemory));
         stream.contactMicros = environment.clock().getMicros();
+        if (mayWrite(incoming.envelope)) {
+            group.recordWriterMessage();
+        }
         stream.receiveMessage(incoming, RemoteStream.computeWindowBytes(group));
         if (incoming.envelope.message() instanceof StreamMessage.OpenRequest && !group.isLeader()) {
             stream.sendMessage(new StreamMessage.Redirect(group.listPeerIds()));
@@ -88,9 +94,14 @@ public final class IngestCoordinator {
         itemMemory.settleShare(
                 RemoteStream.computeWindowBytes(group), environment.clock().getMicros());
         if (controller != null && group.isLeader()) {
+            LivemirrorException oversized = controller.applyVerdict(local);
+            recordError(oversized);
+            isErrorFinal |= oversized != null;
             controller.advanceEpoch(local);
         }
-        if (local != null && local.isOpened() && group.canAppend()) {
+        // A connector relies on its catalog changes preceding its later batches.
+        boolean hasPendingDefinitions = controller != null && controller.control.hasPendingDefinitions();
+        if (local != null && local.isOpened() && group.canAppend() && !hasPendingDefinitions) {
             local.appendBatches(group, tail, appender);
         }
         if (local != null) {
@@ -104,7 +115,7 @@ public final class IngestCoordinator {
 
     /** Returns the latest refusal, unless a transaction has been accepted since. */
     public @Nullable String getError() {
-        return controller != null ? error : null;
+        return controller != null || isErrorFinal ? error : null;
     }
 
     public boolean hasSender() {
@@ -120,6 +131,14 @@ public final class IngestCoordinator {
         if (local != null) {
             local.reject(cause);
         }
+    }
+
+    /** Returns whether the message is of the latest sender, or of one that may supersede it. */
+    private boolean mayWrite(Envelope envelope) {
+        SourceEntry.Open current = tail.getState().epoch().open();
+        return envelope.senderId() == current.senderId()
+                || (envelope.message() instanceof StreamMessage.OpenRequest request
+                        && (!request.hasOpened() || request.generation() > current.generation()));
     }
 
     private @Nullable RemoteStream findCurrentStream() {
@@ -192,6 +211,7 @@ public final class IngestCoordinator {
     private void recordError(@Nullable LivemirrorException refusal) {
         if (refusal != null) {
             error = refusal.getMessage();
+            isErrorFinal = false;
             errorSequence = tail.getState().progress().sequence();
         }
     }

@@ -38,6 +38,8 @@ public final class CommittedLog {
 
     /** The last entry that changed rows, tables or files. */
     private long changeIndex;
+    /** The last entry that {@linkplain SourceEntry#controlsCheckpoints controls checkpoints}. */
+    private long checkpointControlIndex;
 
     public CommittedLog(RaftGroup group) {
         this.group = group;
@@ -52,6 +54,7 @@ public final class CommittedLog {
             index = snapshot.index();
             boundaryIndex = index;
             changeIndex = index;
+            checkpointControlIndex = 0;
             checkpoints.clear();
             savedStates.clear();
         }
@@ -66,6 +69,13 @@ public final class CommittedLog {
             if (index % ENTRIES_PER_SAVED_STATE == 0) {
                 savedStates.put(index, state);
             }
+        }
+        if (state.insideTransaction()) {
+            // Replay stops before the transaction, and so before any such entry inside it.
+            group.setOpenTransaction(
+                    state.progress().sequence() + 1, boundaryIndex, checkpointControlIndex > boundaryIndex);
+        } else {
+            group.clearOpenTransaction();
         }
     }
 
@@ -148,6 +158,7 @@ public final class CommittedLog {
 
     private void apply(SourceEntry entry) {
         state = state.apply(entry);
+        checkpointControlIndex = entry.controlsCheckpoints() ? index : checkpointControlIndex;
         switch (entry) {
             case SourceEntry.Checkpoint checkpoint -> {
                 checkpointCount++;

@@ -40,6 +40,8 @@ enum Invariant {
     NOTHING_IS_APPLIED_TWICE,
     /** The reported lag is at least the age of the oldest saved transaction that the snapshot excludes. */
     LAG_IS_AN_UPPER_BOUND,
+    /** A log that accepts nothing writes almost nothing. */
+    FULL_LOG_IS_IDLE,
     /** Once faults stop, everything is saved and served where the placement says, and the logs are truncated. */
     CLUSTER_CONVERGES;
 

@@ -60,12 +60,16 @@ class MembershipTest {
                 sender.reconnect();
             }
         }
+        // The outage can have moved the leadership.
+        RaftGroup leader = cluster.findLeader(sender.sourceId).findGroup(sender.sourceId);
         cluster.moveSource(sender.sourceId, List.of(1, 2, 4));
-        cluster.waitUntil("the change is pending", group::hasPendingMembershipChange);
-        long previousTerm = group.getTerm();
-        cluster.waitUntil("the next epoch is open", () -> group.getTerm() > previousTerm && group.isDelegated());
+        cluster.waitUntil("the change is pending", leader::hasPendingMembershipChange);
+        long previousTerm = leader.getTerm();
+        cluster.waitUntil("the next epoch is open", () -> leader.getTerm() > previousTerm && leader.isDelegated());
 
-        assertThat(group.getLog().getVoterIds()).contains(4);
+        // Voters cannot change during an epoch, so one that had opened first would have needed a second seal.
+        assertThat(leader.getLog().getVoterIds()).contains(4);
+        assertThat(leader.getTerm()).isEqualTo(previousTerm + 1);
 
         cluster.objectStore.failureProbability = 0;
         cluster.checkConvergence();

@@ -14,6 +14,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.log.raft.LogOptions;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.storage.SourceStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -166,6 +167,20 @@ final class SimulatedCluster implements AutoCloseable {
         updateCatalog(editor -> editor.putSource(source.withPlacement(placement)));
     }
 
+    /** Lets the nodes use the formats of this release. */
+    void raiseFeatureLevel() {
+        updateCatalog(editor -> nodes.forEach(node -> editor.registerFeatures(node.id, FeatureRange.SUPPORTED)));
+    }
+
+    /** Returns what {@code system.sources.error} shows on node 1. */
+    String findSourceError(int sourceId) {
+        return getNode(1).process.sourceNode.getWatermarks().getStatuses().stream()
+                .filter(status -> status.sourceId() == sourceId)
+                .findFirst()
+                .orElseThrow()
+                .error();
+    }
+
     void finishSource(int sourceId) {
         updateCatalog(
                 editor -> editor.putSource(getCatalog().sources().get(sourceId).withFinished(true)));
@@ -262,7 +277,7 @@ final class SimulatedCluster implements AutoCloseable {
         nodes.forEach(SimulatedNode::kill);
     }
 
-    private String describeGroups() {
+    String describeGroups() {
         StringBuilder description = new StringBuilder();
         for (SourceDefinition source : getCatalog().sources().values()) {
             description.append("sourceId=%d %s%n".formatted(source.id(), source.placement()));

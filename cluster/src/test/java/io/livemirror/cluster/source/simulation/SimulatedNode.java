@@ -5,6 +5,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.time.Clock;
 import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.raft.ReplicatedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -19,6 +20,9 @@ final class SimulatedNode implements Clock {
     long wallOffsetMicros;
     long maximumWriteNanos = HEALTHY_LATENCY_NANOS;
     long maximumReplayNanos = HEALTHY_LATENCY_NANOS;
+    /** The size of the live log above which the disk counts as full. */
+    long maxLogBytes = Long.MAX_VALUE;
+
     int restoreCount;
 
     /** Null while the node is down. */
@@ -56,6 +60,8 @@ final class SimulatedNode implements Clock {
             cluster.checksLag &= wallOffsetMicros == 0;
             try {
                 process = new SimulatedProcess(cluster, this);
+                ReplicatedLog log = process.sourceNode.getLog();
+                log.setDiskSpaceCheck(() -> log.getLiveBytes() <= maxLogBytes);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -42,6 +42,10 @@ public final class Simulation {
     }
 
     static Summary runSeed(long seed) {
+        return runSeed(seed, Boolean.getBoolean("simulation.logPressure"));
+    }
+
+    static Summary runSeed(long seed, boolean hasLogPressure) {
         try (SimulatedCluster cluster =
                 new SimulatedCluster(seed, NODE_COUNTS.get((int) (seed % NODE_COUNTS.size())))) {
             Scheduler scheduler = cluster.scheduler;
@@ -52,6 +56,7 @@ public final class Simulation {
                 // An idle source must not keep old segments of the write-ahead log.
                 cluster.finishSource(cluster.createSource());
             }
+            LogPressure pressure = hasLogPressure ? new LogPressure(cluster) : null;
             FaultInjector faults = new FaultInjector(cluster);
             scheduler.runFor(12 * Scheduler.SECOND);
             if (scheduler.drawChance(LONG_FAULT_PROBABILITY)) {
@@ -59,6 +64,9 @@ public final class Simulation {
                 scheduler.runFor(4 * Scheduler.SECOND);
             }
             faults.stop();
+            if (pressure != null) {
+                pressure.checkProgress();
+            }
             if (scheduler.drawChance(NODE_TURNOVER_PROBABILITY)) {
                 cluster.waitUntil("the cluster recovers", cluster::isRecovered);
                 NodeTurnover turnover = new NodeTurnover(cluster);

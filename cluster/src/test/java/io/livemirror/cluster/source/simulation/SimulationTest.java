@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a fixed subset of the random simulations, or the seeds that system properties name. */
 class SimulationTest {
@@ -20,6 +22,12 @@ class SimulationTest {
         assertThat(total.snapshotCount()).isGreaterThanOrEqualTo(50 * (int) (seedCount - 1));
         assertThat(total.leadershipCount()).isGreaterThanOrEqualTo(3 * (int) (seedCount - 1));
         assertThat(total.restoreCount()).isGreaterThanOrEqualTo((int) (seedCount - 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+    void everySourceSavesUnderLogPressure(long seed) {
+        assertThat(Simulation.runSeed(seed, true).savedCount()).isPositive();
     }
 
     @Test

@@ -1,0 +1,72 @@
+package io.livemirror.cluster.source.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.source.SourceStatus;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source saves whenever its sender reaches a majority, and otherwise reports why it does not. */
+class StalledSourceTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private final Scheduler scheduler = cluster.scheduler;
+    private SimulatedSender sender;
+    private SimulatedNode leader;
+
+    @BeforeEach
+    void startSource() {
+        sender = cluster.addSender();
+        cluster.waitUntil("the source has a leader", cluster::isSettled);
+        assertThat(sender.isSaving()).isTrue();
+        leader = cluster.findLeader(sender.sourceId);
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void senderThatCannotReachTheLeaderKeepsSaving(boolean isNewSender) {
+        if (isNewSender) {
+            sender.reconnect();
+        }
+        sender.client.blockedNodeIds.add(leader.id);
+        scheduler.runFor(4 * Scheduler.SECOND);
+        int epochCount = sender.client.epochCount;
+        for (int count = 0; count < 20; count++) {
+            scheduler.runFor(Scheduler.SECOND);
+            assertThat(sender.history.getLastSequence() - sender.savedSequence).isLessThan(10);
+        }
+        assertThat(sender.client.epochCount).isEqualTo(epochCount);
+
+        sender.client.blockedNodeIds.clear();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void sourceWithoutAMajorityReportsThat() {
+        cluster.nodes.stream().filter(node -> node.id != 1).forEach(SimulatedNode::kill);
+        scheduler.runFor(6 * Scheduler.SECOND);
+        assertThat(cluster.findSourceError(sender.sourceId)).isEqualTo(SourceStatus.NO_LEADER_ERROR);
+
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.checkConvergence();
+        assertThat(cluster.findSourceError(sender.sourceId)).isNull();
+    }
+
+    @Test
+    void memberThatIsCutOffReportsNoErrorForASourceThatSaves() {
+        cluster.network.partition(leader.id, leader.id % 3 + 1);
+        scheduler.runFor(6 * Scheduler.SECOND);
+        assertThat(sender.isSaving()).isTrue();
+        for (SimulatedNode node : cluster.nodes) {
+            assertThat(node.process.sourceNode.getWatermarks().getStatuses())
+                    .allMatch(status -> status.error() == null || status.leaderNodeId() == 0);
+        }
+    }
+}
