@@ -26,7 +26,7 @@ class CursorFaultTest {
     private static final int ROW_COUNT = SOURCE_COUNT * ROWS_PER_SOURCE;
     private static final long LOAD_MICROS = 1_700_000_000_000_000L;
     /** Longer than the checkpoint interval and the timeout of an idle fragment. */
-    private static final Duration PAUSE = Duration.ofSeconds(Long.getLong("cursor.pauseSeconds", 35));
+    private static final Duration PAUSE = Duration.ofSeconds(Long.getLong("cursor.pauseSeconds", 40));
 
     @Test
     void cursorsSurvivePausesAndARollingRestart() throws Exception {
@@ -52,7 +52,7 @@ class CursorFaultTest {
 
             replaceItems(cluster, 3, 2);
             sendSignal(cluster, 2, "STOP");
-            Thread.sleep(PAUSE.dividedBy(3));
+            Thread.sleep(PAUSE.plusSeconds(20));
             sendSignal(cluster, 2, "CONT");
             for (int nodeId : List.of(3, 2)) {
                 cluster.getProcesses().stopNode(nodeId);

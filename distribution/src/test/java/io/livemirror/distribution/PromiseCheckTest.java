@@ -22,7 +22,7 @@ class PromiseCheckTest {
         runScript(
                 "record.py",
                 "--sources 2 --rows 20000 --rate 2000 --healthy-seconds 2 --base-port " + FreePorts.findBasePort()
-                        + " --statement-timeout 0 --faults alter_table pause_leader kill_leader_and_sender kill_all");
+                        + " --faults alter_table pause_leader kill_leader_and_sender kill_all");
 
         assertThat(runScript("check.py", "--short-run --mutations"))
                 .containsPattern("check_exact_prefix: 0 violations in [1-9]")

@@ -37,7 +37,7 @@ class QueryStructureTest {
                 // limit.
                 for (int rowCount : List.of(0, 4)) {
                     Sql.execute(databases.livemirror, "SET exchange_min_rows = " + rowCount);
-                    compareQueries(databases, SEED * 37 + rowCount, QUERY_COUNT / 3);
+                    compareQueries(databases, SEED * 37 + rowCount, QUERY_COUNT);
                 }
             }
             Map<Verdict, Long> counts = databases.checkComparisons();

@@ -190,6 +190,17 @@ class ResourceLimitTest {
     }
 
     @Test
+    void boundsTheAggregateCacheByTheSizeOfItsConstants() throws Exception {
+        try (Connection connection = cluster.connect(1)) {
+            for (int index = 0; index < 200; index++) {
+                String sql = "SELECT count(*) FROM wide WHERE id < 3 AND text_1 <> repeat('x', %d)"
+                        .formatted(2_000_000 + index);
+                assertThat(Sql.queryRows(connection, sql)).containsExactly("3");
+            }
+        }
+    }
+
+    @Test
     void answersOrRefusesViewsThatEachReadThePreviousOneTwice() throws Exception {
         try (Connection connection = cluster.connect(1)) {
             Sql.execute(connection, "SET statement_timeout = '5s'");
