@@ -22,7 +22,7 @@ function showPage() {
 
 function showSummary(text, isHealthy, links = []) {
   const summary = Object.assign(document.getElementById("summary"), { className: isHealthy ? "" : "unhealthy" });
-  updateChildren(summary, [createElement("span", text), ...links]);
+  updateChildren(summary, [createElement("span", text), ...links], { keepsSelection: false });
 }
 
 function showError(error) {

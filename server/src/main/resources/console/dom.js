@@ -21,7 +21,7 @@ export function createActionButton(label, action) {
  * Gives parent the content of children, but keeps the existing nodes, and with them the scroll position, focus and
  * selection. An element with data-key keeps its index among its siblings, and new ones are appended.
  */
-export function updateChildren(parent, children) {
+export function updateChildren(parent, children, { keepsSelection = true } = {}) {
   const getKey = (node, index) => node.dataset?.key ?? `${index} ${node.nodeName}`;
   const oldNodes = new Map([...parent.childNodes].map((node, index) => [getKey(node, index), node]));
   children.forEach((child, index) => {
@@ -31,10 +31,24 @@ export function updateChildren(parent, children) {
       parent.append(child);
     } else if (oldNode instanceof Element) {
       oldNode.className = child.className;
-      updateChildren(oldNode, [...child.childNodes]);
-    } else if (oldNode.data !== child.data && (getSelection().isCollapsed || !getSelection().containsNode(oldNode, true))) {
+      updateChildren(oldNode, [...child.childNodes], { keepsSelection });
+    } else if (oldNode.data !== child.data && !(keepsSelection && isSelected(oldNode))) {
       oldNode.data = child.data;
     }
   });
-  oldNodes.forEach((node) => node.remove());
+  // Removing a row would move another row's button under the pointer.
+  const keepsRows = parent.matches("tbody:hover") && children.some((child) => child.dataset?.key);
+  oldNodes.forEach((node) => {
+    const button = keepsRows && node.querySelector("button");
+    if (button) {
+      Object.assign(button, { disabled: true, textContent: "Ended" });
+      node.className = "note";
+    } else {
+      node.remove();
+    }
+  });
+}
+
+function isSelected(node) {
+  return !getSelection().isCollapsed && getSelection().containsNode(node, true);
 }

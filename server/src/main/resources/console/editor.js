@@ -60,15 +60,15 @@ function renderPosition(sql, position) {
 }
 
 function renderResults(response) {
-  return response.results.flatMap((result) => renderResult(result, response.finished_at_micros));
+  return response.results.flatMap(renderResult);
 }
 
-function renderResult(result, finishedAtMicros) {
+function renderResult(result) {
   const outcome = result.truncated ? `First ${formatCount(result.rows.length)} rows` : result.command_tag;
   const facts = [result.rolled_back ? `${outcome}, rolled back` : outcome, formatDuration(result.elapsed_micros / 1000)];
   const snapshotMicros = result.snapshot_timestamp_micros;
   if (snapshotMicros !== null) {
-    const ageMillis = Math.max(0, finishedAtMicros - snapshotMicros) / 1000;
+    const ageMillis = Math.max(0, result.finished_at_micros - snapshotMicros) / 1000;
     facts.push(`snapshot ${formatTimestamp(snapshotMicros)}`, `${formatDuration(ageMillis)} old when the query finished`);
   }
   const notes = [createElement("p", facts.join(" · "), "note"), ...result.notices.map((notice) => createElement("p", notice, "notice"))];

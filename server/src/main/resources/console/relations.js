@@ -10,12 +10,17 @@ const COLUMNS_SQL = `
     LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
   WHERE c.relkind IN ('r', 'v') AND a.attnum > 0 AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'system')
   GROUP BY 1, 2, 3`;
+// Queries read no staged source, and only one source of a reference table.
+const IS_READ_SQL = `source_name IN (SELECT name FROM system.sources WHERE NOT staged) AND NOT EXISTS (
+  SELECT FROM system.reference_tables r WHERE (r.schema_name, r.table_name) = (t.schema_name, t.table_name) AND r.source_name <> t.source_name)`;
 const COUNTS_SQL = `
-  SELECT schema_name, table_name, sum(live_row_count) AS live_row_count, sum(dead_row_count) AS dead_row_count,
+  SELECT schema_name, table_name, coalesce(sum(live_row_count) FILTER (WHERE ${IS_READ_SQL}), 0) AS live_row_count, sum(dead_row_count) AS dead_row_count,
     sum(file_count) AS file_count, sum(file_bytes) AS file_bytes, sum(rewrite_count) AS rewrite_count,
     string_agg(source_name || ': ' || state, ', ' ORDER BY source_name) FILTER (WHERE state <> 'ready') AS problem
-  FROM system.tables GROUP BY 1, 2`;
-const UNSERVED_SQL = "SELECT string_agg(name, ', ' ORDER BY name) AS names FROM system.sources WHERE watermark IS NULL AND NOT staged";
+  FROM system.tables t GROUP BY 1, 2`;
+const UNSERVED_SQL = `
+  SELECT string_agg(name, ', ' ORDER BY name) AS names FROM system.sources
+  WHERE NOT staged AND (watermark IS NULL OR name NOT IN (SELECT source_name FROM system.tables))`;
 
 /** Lists the tables and views. A problem says why a table's counts do not cover all its rows. */
 export async function listRelations() {

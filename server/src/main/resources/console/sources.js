@@ -35,11 +35,11 @@ export function showSources(rows) {
   if (previous.changeCounts.size > 0) {
     ratePlot.addSample(rate);
   }
-  previous = { timeMillis, changeCounts: new Map(rows.map((row) => [row.name, row.change_count])) };
+  previous = { timeMillis, changeCounts: new Map(rows.map((row) => [row.source_id, Math.max(row.change_count, getPreviousCount(row))])) };
   document.getElementById("lag-value").textContent = formatDuration(lagMillis) || "unknown";
   document.getElementById("rate-value").textContent = formatCount(rate);
   const table = createTable(COLUMNS, sources, { isUnhealthy: (source) => source.problem, getKey: (source) => source.name });
-  updateChildren(document.getElementById("sources-table"), [table]);
+  updateChildren(document.getElementById("sources-table"), [table], { keepsSelection: false });
   return summarizeSources(sources);
 }
 
@@ -71,7 +71,12 @@ function findProblem(source) {
   return source.saved_lag_ms < source.lag_ms / 2 ? "replay is behind the saved log" : "its sender is silent or behind, or the log's disks are slow";
 }
 
+function getPreviousCount(source) {
+  return previous.changeCounts.get(source.source_id) ?? 0;
+}
+
+/** A count of 0 can mean that the replicas have not opened yet, so the step from it is not a rate. */
 function computeRate(source, timeMillis) {
-  const changeCount = source.change_count - (previous.changeCounts.get(source.name) ?? source.change_count);
+  const changeCount = source.change_count - (getPreviousCount(source) || source.change_count);
   return (Math.max(0, changeCount) * 1000) / (timeMillis - previous.timeMillis);
 }

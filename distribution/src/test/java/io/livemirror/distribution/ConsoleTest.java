@@ -19,6 +19,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -227,6 +228,86 @@ class ConsoleTest {
         cluster.execute("DROP VIEW \"!first\"");
         assertThat(browser.listTexts("details[open] summary:focus")).containsExactly(MARKUP);
         assertThat(browser.evaluateScript("getSelection().toString()")).contains("primary key");
+    }
+
+    @Test
+    void countThatAppearsAfterARestartIsNotARate() throws IOException {
+        openPage(1, "#sql");
+        browser.evaluateScript("""
+                void import('./sources.js').then(({ showSources }) => {
+                  const rates = [9000000, 0, 9000000].map((count) => {
+                    showSources([{ name: 'sample', source_id: -1, change_count: count, state: 'finished' }]);
+                    return document.getElementById('rate-value').textContent;
+                  });
+                  document.title = rates.join(' ');
+                })""");
+        waitUntil(() -> assertThat(browser.evaluateScript("document.title")).isEqualTo("0 0 0"));
+    }
+
+    @Test
+    void selectedBannerIsStillUpdated() throws Exception {
+        openPage(1, "");
+        waitUntil(() -> assertThat(browser.getText("#summary")).contains("2 of 2"));
+        browser.evaluateScript("getSelection().selectAllChildren(document.getElementById('summary'))");
+        cluster.execute("CREATE SOURCE third");
+        try {
+            waitUntil(() -> assertThat(browser.getText("#summary")).contains("3 of 3"));
+        } finally {
+            cluster.execute("DROP SOURCE third");
+        }
+    }
+
+    @Test
+    void endedRowStaysUnderThePointer() throws Exception {
+        String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE \"%s\"".formatted(MARKUP);
+        try (Connection first = cluster.connect(2);
+                Connection second = cluster.connect(2)) {
+            Sql.execute(first, begin);
+            openPage(1, "#pins");
+            waitUntil(() ->
+                    assertThat(browser.listTexts("[data-page=pins] button")).hasSize(1));
+            Sql.execute(second, begin);
+            waitUntil(() ->
+                    assertThat(browser.listTexts("[data-page=pins] button")).hasSize(2));
+            browser.findElement("[data-page=pins] tbody td").click();
+            Sql.execute(first, "COMMIT");
+            waitUntil(() ->
+                    assertThat(browser.listTexts("[data-page=pins] button")).containsExactly("Ended", "End session"));
+        }
+        waitUntil(() -> assertThat(browser.listTexts("[data-page=pins] td")).containsExactly("No rows"));
+    }
+
+    @Test
+    void eachResultHasItsOwnEndTime() throws IOException {
+        openPage(1, "#sql");
+        browser.evaluateScript("""
+                void import('./api.js').then((api) => api.runSql('SELECT 1; SELECT pg_sleep(0.2)', 'test')).then(({ results }) =>
+                  document.title = results[1].finished_at_micros - results[0].finished_at_micros >= 100000)""");
+        waitUntil(() -> assertThat(browser.evaluateScript("document.title")).isEqualTo("true"));
+    }
+
+    @Test
+    void liveRowsOmitSourcesThatQueriesDoNotReadAndNameUnservedOnes() throws Exception {
+        try (TestCluster other = new TestCluster()) {
+            other.execute("""
+                    CREATE TABLE depot (id int PRIMARY KEY); CREATE TABLE parcel (id int PRIMARY KEY);
+                    CREATE SOURCE a; CREATE SOURCE b; CREATE SOURCE c; CREATE SOURCE next WITH (staged = true);
+                    ALTER TABLE depot SET REFERENCE SOURCE a""");
+            String insert = "{'op':'insert','table':'%s','row':{'id':1}}";
+            for (String name : List.of("a", "b", "c", "next")) {
+                other.ingest(name, formatTransaction(1, 1, insert.formatted("depot"), insert.formatted("parcel")))
+                        .requireSuccess();
+            }
+            browser.openPage(
+                    "http://127.0.0.1:%d/#tables".formatted(other.getNode(1).httpPort()));
+            waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] td:nth-child(4)"))
+                    .containsExactly("1", "3"));
+            other.getProcesses().stopNode(2);
+            other.getProcesses().stopNode(3);
+            waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] td:nth-child(3)"))
+                    .hasSize(2)
+                    .allMatch(state -> state.contains("no counts from")));
+        }
     }
 
     @Test

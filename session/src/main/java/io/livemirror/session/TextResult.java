@@ -19,6 +19,7 @@ public record TextResult(
         @Nullable Long snapshotTimestampMicros,
         List<String> notices,
         long elapsedMicros,
+        long finishedAtMicros,
         boolean rolledBack) {
     TextResult markRolledBack() {
         return new TextResult(
@@ -30,6 +31,7 @@ public record TextResult(
                 snapshotTimestampMicros,
                 notices,
                 elapsedMicros,
+                finishedAtMicros,
                 true);
     }
 }

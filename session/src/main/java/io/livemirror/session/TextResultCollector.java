@@ -2,6 +2,7 @@ package io.livemirror.session;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.time.Clock;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.execution.memory.MemoryReservation;
@@ -127,6 +128,7 @@ final class TextResultCollector implements ResultReceiver, Transaction.Definitio
                 snapshotMicros,
                 notices,
                 (endNanos - startNanos) / 1000,
+                Clock.SYSTEM.getWallMicros(),
                 false));
         startNanos = endNanos;
         columns = List.of();
