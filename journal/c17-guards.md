@@ -12,3 +12,6 @@ expression inside it would not match `GROUP BY`. Outside a filter, `OR` extracts
 **Left.** An uncorrelated subquery runs even if no row needs it, and a volatile guard does not guard.
 
 **Test.** The section "Guards" of `queries.sql`. **Cost.** A guard is evaluated twice.
+
+**Wrong guess.** The first version took only casts that are marked explicit for fallible. That mark is about truncation, and a cast of text to
+an integer lacks it. The script showed this after the test had passed, so the test now has such a cast.

@@ -12,4 +12,4 @@ Found by an independent test of SQL. Scripts: `tools/repro/sql/repeated_subquery
 
 **Left.** A grouped subquery that is only a part of an output or of `HAVING` still fails with `42803`.
 
-**Test.** The last section of `queries.sql`. **Cost.** A `RANGE` offset on a `bigint` key uses `numeric` arithmetic.
+**Test.** The section "Keys that repeat a subquery or a window call" of `queries.sql`. **Cost.** A `RANGE` offset on a `bigint` key uses `numeric` arithmetic.

@@ -76,6 +76,19 @@ class CorruptObjectTest {
     }
 
     @Test
+    void rowsOfAFinishedSourceAreNotDiscarded() throws Exception {
+        cluster.execute("CREATE SOURCE ended; ALTER SOURCE ended FINISH");
+        try {
+            String server = "127.0.0.1:" + cluster.getNode(1).httpPort();
+            assertThat(Commands.runLivemirror("admin", "discard-unreadable-rows", "--server", server, "ended")
+                            .requireFailure())
+                    .contains("is finished", "DROP SOURCE");
+        } finally {
+            cluster.execute("DROP SOURCE ended");
+        }
+    }
+
+    @Test
     void runningNodeHasReplacedACorruptManifest() {
         corruptManifest.waitForRows(IntStream.range(0, ROW_COUNT));
     }

@@ -163,6 +163,27 @@ class ConnectionLifeCycleTest extends ServerTestBase {
     }
 
     @Test
+    void queryStopsWhenItsClientDisconnectsBehindALongPipeline() throws Exception {
+        try (WireClient session = server.connect()) {
+            startLongQuery(session);
+            session.sendMessage('Q', "SELECT 1" + " ".repeat(20_000));
+        }
+        waitForRows("SELECT count(*) FROM pg_stat_activity", "1");
+    }
+
+    @Test
+    void laterErrorOfAPipelineDoesNotUndoDiscardAll() throws IOException {
+        client.queryRows("SET max_staleness = '1s'");
+        for (String sql : List.of("DISCARD ALL", "SELECT 1 / 0")) {
+            client.sendParse("", sql);
+            client.sendBind("", "");
+            client.sendMessage('E', "", 0);
+        }
+        assertThat(client.synchronize()).anyMatch(reply -> reply.startsWith("E 22012"));
+        assertThat(client.queryRows("SHOW max_staleness")).containsExactly("off");
+    }
+
+    @Test
     void disconnectCheckKeepsPipelinedMessages() throws IOException {
         client.sendMessage('Q', "SELECT pg_sleep(2.2)");
         client.sendMessage('Q', "SELECT 'next'");

@@ -48,6 +48,39 @@ class PrivilegeTest extends ServerTestBase {
     }
 
     @Test
+    void revokeEndsAnOpenCursorAndADroppedColumnDoesNot() throws IOException {
+        client.queryRows("CREATE VIEW numbers AS SELECT generate_series(1, 3); GRANT SELECT ON numbers TO analyst");
+        client.queryRows("GRANT SELECT (id, status) ON parcel TO analyst");
+        analyst.queryRows("DECLARE c CURSOR WITH HOLD FOR SELECT *, (SELECT count(status) FROM parcel) FROM numbers");
+        client.queryRows("ALTER TABLE parcel DROP status");
+        assertThat(analyst.queryRows("FETCH 1 c")).hasSize(1);
+        client.queryRows("REVOKE SELECT ON numbers FROM analyst");
+        assertThat(analyst.queryError("FETCH 1 c")).startsWith(DENIED);
+    }
+
+    @Test
+    void errorsQuoteNoRowThatAViewFilters() throws IOException {
+        client.queryRows("""
+                CREATE VIEW north AS SELECT note, note::int AS amount FROM (VALUES ('north', '1'), ('south', 'confidential')) t (region, note)
+                WHERE lower(trim(region)) ~ '^north'; GRANT SELECT ON north TO analyst""");
+        for (String condition : List.of("note::int = 1", "amount = 1", "note::int IN (SELECT generate_series(1, 2))")) {
+            assertThat(analyst.queryRows("SELECT note FROM north WHERE " + condition))
+                    .containsExactly("1");
+        }
+    }
+
+    @Test
+    void syntaxErrorsQuoteNoPassword() throws IOException {
+        for (String statement : List.of(
+                "CREATE USER other PASSWORD \"Secret1\"",
+                "CREATE USER other PASSWORD Secret1",
+                "ALTER SOURCE shard 'host=a password=Secret1'",
+                "CREATE SOURCE other FROM POSTGRES 'postgresql://a:Secret1@b")) {
+            assertThat(client.queryError(statement)).startsWith("42601").doesNotContainIgnoringCase("Secret1");
+        }
+    }
+
+    @Test
     void columnGrantCoversNoOtherColumnInAnyClause() throws IOException {
         client.queryRows("GRANT SELECT (id, status) ON parcel TO analyst");
         analyst.queryRows("SELECT _source, status, count(*) FROM parcel WHERE id > 0 GROUP BY 1, 2");

@@ -68,11 +68,12 @@ final class TestServer implements AutoCloseable {
                 catalogService,
                 storage,
                 Throwable::printStackTrace));
+        CatalogPropagator propagator = addService(CatalogPropagator.start(catalogService, transport));
         QueryService queries = addService(QueryService.start(
                 QueryServiceOptions.createDefault(
                         SpillSpace.createUnlimited(directory.resolve("spill")), MEMORY_BYTES, MEMORY_BYTES, 4),
                 transport,
-                addService(CatalogPropagator.start(catalogService, transport)),
+                propagator,
                 host.getWatermarks(),
                 host,
                 host.getPins()));
@@ -82,7 +83,15 @@ final class TestServer implements AutoCloseable {
                 new ConnectorServices(catalogService, host, queries, objectStore, cipher, directory.resolve("spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         sqlService = addService(new SqlService(new SqlEnvironment(
-                catalogService, queries, host.getWatermarks(), transport, resources, connectors, Clock.SYSTEM, false)));
+                catalogService,
+                propagator,
+                queries,
+                host.getWatermarks(),
+                transport,
+                resources,
+                connectors,
+                Clock.SYSTEM,
+                false)));
         port = addListener(new PgwireOptions(ANY_PORT, null, false));
     }
 

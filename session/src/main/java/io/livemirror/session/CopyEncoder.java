@@ -1,8 +1,11 @@
 package io.livemirror.session;
 
 import io.livemirror.core.batch.BatchStream;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.MoneyFormat;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.sql.relation.Relation.Column;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -39,8 +42,9 @@ final class CopyEncoder {
         boolean isBatchStream = options.format() == CopyOptions.Format.BATCHES;
         receiver.onCopyStart(isBinary || isBatchStream, columns.size());
         if (isBatchStream) {
-            receiver.onCopyData(
-                    BatchStream.encodeHeader(columns.stream().map(Column::type).toList()));
+            receiver.onCopyData(BatchStream.encodeHeader(columns.stream()
+                    .map(column -> hasMoneyFormat(column) ? DataType.TEXT : column.type())
+                    .toList()));
         } else if (isBinary) {
             // PostgreSQL sends the header with the first row, and psycopg's row parser relies on that.
             line.putBytes(BINARY_HEADER);
@@ -52,10 +56,29 @@ final class CopyEncoder {
         }
     }
 
+    /** A type's OID does not say which currency and fraction digits a stored amount has, so such a column is sent as text. */
+    private static boolean hasMoneyFormat(Column column) {
+        return column.type().details() instanceof MoneyFormat;
+    }
+
+    private Batch formatMoney(Batch batch) {
+        ColumnVector[] vectors = batch.columns().clone();
+        for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
+            if (hasMoneyFormat(format.columns().get(columnIndex))) {
+                @Nullable Object[] texts = new Object[batch.rowCount()];
+                for (int rowIndex = 0; rowIndex < texts.length; rowIndex++) {
+                    texts[rowIndex] = format.encodeValue(batch, columnIndex, rowIndex);
+                }
+                vectors[columnIndex] = Values.createBytesVector(texts, texts.length, vectors[columnIndex].nulls());
+            }
+        }
+        return new Batch(vectors, batch.rowCount());
+    }
+
     void writeRows(Batch batch) {
         int columnCount = format.columns().size();
         if (options.format() == CopyOptions.Format.BATCHES) {
-            receiver.onCopyData(BatchStream.encodeBatch(batch.keepLeadingColumns(columnCount)));
+            receiver.onCopyData(BatchStream.encodeBatch(formatMoney(batch.keepLeadingColumns(columnCount))));
             return;
         }
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {

@@ -1,9 +1,11 @@
 package io.livemirror.session;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
 import io.livemirror.sql.ast.ParsedStatement;
 import io.livemirror.sql.relation.Relation.Column;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,5 +35,19 @@ public record PreparedStatement(
                 columns,
                 (parsed == null ? 0 : SessionMemory.estimateSyntaxTreeBytes(parsed.text()))
                         + (long) BYTES_PER_TYPE * (parameterTypes.size() + (columns == null ? 0 : columns.size())));
+    }
+
+    boolean hasEnum() {
+        return streamTypes().anyMatch(type -> type.details() instanceof EnumType);
+    }
+
+    private Stream<DataType> streamTypes() {
+        return Stream.concat(
+                parameterTypes.stream(),
+                columns == null ? Stream.empty() : columns.stream().map(Column::type));
+    }
+
+    List<Integer> listTypeOids() {
+        return streamTypes().map(DataType::getOid).toList();
     }
 }

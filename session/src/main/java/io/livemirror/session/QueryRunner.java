@@ -1,6 +1,7 @@
 package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.cluster.query.QueryResult;
@@ -25,6 +26,7 @@ import io.livemirror.sql.planner.PlannedQuery;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.Relation.Column;
 import io.livemirror.sql.relation.RelationRead;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ final class QueryRunner {
             EnumSet.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN, SqlState.INSUFFICIENT_PRIVILEGE);
 
     private static final int MAX_ATTEMPT_COUNT = 1000;
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(2);
 
     /** A plan, the catalog in which its names were resolved, and that catalog without the transaction's uncommitted DDL. */
     record Plan(PlannedQuery query, Catalog catalog, Catalog committedCatalog) {}
@@ -73,6 +77,7 @@ final class QueryRunner {
     }
 
     Plan planQuery(String text, Statement.Select select, List<DataType> declaredTypes) {
+        state.confirmRights();
         Catalog newestCatalog = state.transaction.getNewestCatalog();
         try {
             return planAndAuthorize(text, select, declaredTypes);
@@ -95,7 +100,9 @@ final class QueryRunner {
             Plan plan = planExecution(statement);
             requireSameTypes(expectedColumns, plan.query.columns());
             SnapshotOptions options = createSnapshotOptions(statement, plan);
+            Runnable accessCheck = createAccessCheck(plan);
             RowSource rows = openRows(submitQuery(plan, parameters, options, false));
+            rows.setAccessCheck(accessCheck);
             rows.getSnapshotMicros()
                     .ifPresent(micros -> snapshots.recordSnapshot(micros, plan.committedCatalog, options));
             return rows;
@@ -104,6 +111,16 @@ final class QueryRunner {
 
     RowSource explainQuery(PreparedStatement statement, List<Literal> parameters, boolean analyze) {
         return runWithRestarts(() -> explainPlan(statement, parameters, analyze));
+    }
+
+    private Runnable createAccessCheck(Plan plan) {
+        RoleDefinition role = state.getCurrentRole();
+        Consumer<RoleDefinition> check =
+                Privileges.createRecheck(plan.catalog, plan.query.reads(), state.service::getCatalog);
+        return () -> {
+            state.confirmRights();
+            check.accept(state.getRole(role));
+        };
     }
 
     private RowSource runWithRestarts(Supplier<RowSource> execution) {
@@ -174,12 +191,13 @@ final class QueryRunner {
     }
 
     private boolean loadNewerCatalog(Catalog catalog) {
-        try {
-            return state.service.environment.catalogService().refresh().version() > catalog.version();
-        } catch (LivemirrorException _) {
-            // The query's own error is more useful than the object store's.
-            return false;
-        }
+        // The query's own error is more useful than the object store's.
+        return state.service
+                        .environment
+                        .propagator()
+                        .tryConfirmCatalog(CATALOG_TIMEOUT)
+                        .version()
+                > catalog.version();
     }
 
     private Plan planStatement(PreparedStatement statement) {

@@ -17,6 +17,8 @@ final class RowSource implements AutoCloseable {
     private final LongFunction<@Nullable Batch> reader;
     private final OptionalLong snapshotMicros;
     private final Runnable closer;
+    private Runnable accessCheck = () -> {};
+    private @Nullable RowSource parent;
     private @Nullable Batch batch;
     private int rowIndex;
     private boolean hasFailed;
@@ -45,7 +47,26 @@ final class RowSource implements AutoCloseable {
     RowSource limitRows(long rowCount) {
         RowSource limited = new RowSource(this::readBatch, snapshotMicros, () -> {});
         limited.remainingRowCount = rowCount;
+        limited.parent = this;
+        limited.accessCheck = accessCheck;
         return limited;
+    }
+
+    void setAccessCheck(Runnable check) {
+        accessCheck = check;
+    }
+
+    /** Throws if the role has lost a right that the result needed. */
+    void checkAccess() {
+        accessCheck.run();
+    }
+
+    /** Records that rows were read and not delivered. */
+    void markFailed() {
+        hasFailed = true;
+        if (parent != null) {
+            parent.markFailed();
+        }
     }
 
     /** Returns whether a read has thrown, so that the remaining rows would be an incomplete result. */

@@ -144,6 +144,22 @@ public final class Session implements AutoCloseable {
                 : prepareParsed(statements.getFirst(), declaredTypes);
     }
 
+    /** Returns a prepared statement for binding. */
+    public PreparedStatement getPreparedStatement(String name) {
+        PreparedStatement statement = state.objects.getStatement(name);
+        ParsedStatement parsed = statement.parsed();
+        if (parsed == null || !statement.hasEnum()) {
+            return statement;
+        }
+        requireUsableTransaction(parsed.statement());
+        startStatement(parsed);
+        try {
+            return executor.getPreparedStatement(name);
+        } finally {
+            finishStatement();
+        }
+    }
+
     /** Parses a parameter in text format. The name in an OID alias is resolved as a cast would resolve it. */
     public Literal parseParameter(DataType type, String text) {
         if (!type.kind().isOidAlias()) {

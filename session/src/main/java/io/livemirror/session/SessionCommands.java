@@ -184,6 +184,7 @@ final class SessionCommands {
             state.objects.closeStatements();
             state.settings.resetAllValues();
             state.changeSetting(Settings.ROLE.getName(), null, false);
+            transaction.commitSettings();
         }
         return "DISCARD " + target;
     }

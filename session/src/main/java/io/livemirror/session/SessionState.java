@@ -61,6 +61,24 @@ final class SessionState {
         return resolveRole(settings.getValue(Settings.ROLE));
     }
 
+    /** Waits until this node knows all revocations. Where anyone can log in as this superuser, there is nothing to protect. */
+    void confirmRights() {
+        RoleDefinition role = getCurrentRole();
+        if (service.environment.requiresPassword() || !role.administrator() || role.scramVerifier() != null) {
+            service.environment.propagator().confirmRights();
+        }
+    }
+
+    /** Returns the newest definition of a role that an open result was authorized for. */
+    RoleDefinition getRole(RoleDefinition earlier) {
+        RoleDefinition role = getRoleCatalog().roles().get(earlier.id());
+        if (role == null) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"" + earlier.name() + "\" was dropped");
+        }
+        return role;
+    }
+
     /** Returns the setting's value as SHOW prints it, or null if there is no such setting. */
     @Nullable
     String findSettingText(String name) {

@@ -59,7 +59,7 @@ final class StatementExecutor {
             case Statement.Select _ -> Objects.requireNonNull(query).columns();
             case Statement.Explain _ -> EXPLAIN_COLUMNS;
             case ShowSetting show -> SessionCommands.describeShow(show);
-            case Execute execute -> state.objects.getStatement(execute.name()).columns();
+            case Execute execute -> getPreparedStatement(execute.name()).columns();
             case Fetch fetch when !fetch.isMove() -> getCursor(fetch).statement.columns();
             default -> null;
         };
@@ -67,6 +67,16 @@ final class StatementExecutor {
         declaredTypes.stream().skip(parameterTypes.size()).forEach(parameterTypes::add);
         parameterTypes.replaceAll(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type);
         return new PreparedStatement(parsed, declaredTypes, parameterTypes, columns);
+    }
+
+    /** Returns a prepared statement with the current labels of its enums, which are not part of what the client was told. */
+    PreparedStatement getPreparedStatement(String name) {
+        PreparedStatement statement = state.objects.getStatement(name);
+        if (statement.parsed() == null || !statement.hasEnum()) {
+            return statement;
+        }
+        PreparedStatement current = describeStatement(statement.parsed(), statement.declaredTypes());
+        return current.listTypeOids().equals(statement.listTypeOids()) ? current : statement;
     }
 
     /** Returns the format of a script's statement: text, unless it fetches from a BINARY cursor. */
@@ -119,6 +129,8 @@ final class StatementExecutor {
         if (!portal.hasStarted) {
             portal.hasStarted = true;
             portal.rows = openRows(portal.statement, portal.parameters);
+        } else if (portal.rows != null) {
+            portal.rows.checkAccess();
         }
         if (portal.rows == null || portal.rows.hasFailed()) {
             throw createUnrunnable();
@@ -137,7 +149,7 @@ final class StatementExecutor {
                 yield openPortal(cursor).limitRows(fetch.rowCount());
             }
             case Execute execute -> {
-                PreparedStatement target = state.objects.getStatement(execute.name());
+                PreparedStatement target = getPreparedStatement(execute.name());
                 QueryRunner.requireSameTypes(statement.columns(), target.columns());
                 yield openRows(target, evaluateArguments(execute, target));
             }
@@ -258,7 +270,12 @@ final class StatementExecutor {
             if (batch == null) {
                 break;
             }
-            consumer.accept(batch);
+            try {
+                consumer.accept(batch);
+            } catch (RuntimeException exception) {
+                rows.markFailed();
+                throw exception;
+            }
             rowCount += batch.rowCount();
         }
         return rowCount;

@@ -215,6 +215,13 @@ final class Transaction {
         reset();
     }
 
+    /** Keeps the current settings even if the implicit transaction is rolled back. */
+    void commitSettings() {
+        settings.commitTransaction();
+        Savepoint start = savepoints.getFirst();
+        savepoints.set(0, new Savepoint(start.name, settings.getState(), start.portalSequence, start.definitions));
+    }
+
     void rollBack() {
         if (status != Status.NONE) {
             restoreSavepoint(0);

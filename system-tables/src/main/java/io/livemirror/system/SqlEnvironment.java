@@ -1,5 +1,6 @@
 package io.livemirror.system;
 
+import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.connector.ConnectorHost;
 import io.livemirror.cluster.query.QueryGateway;
@@ -15,6 +16,7 @@ import io.livemirror.protocol.transport.Transport;
  */
 public record SqlEnvironment(
         CatalogService catalogService,
+        CatalogPropagator propagator,
         QueryGateway gateway,
         ClusterWatermarks watermarks,
         Transport transport,

@@ -23,7 +23,7 @@ import java.util.zip.InflaterInputStream;
 
 /**
  * Passes catalog versions between nodes, so that a node which cannot reach the object store still has the newest. It has
- * no thread or clock of its own. Thread-safe.
+ * no thread of its own. Thread-safe.
  */
 public final class CatalogExchange implements MessageReceiver {
     /** The sender's version, and a request for any newer one. */
@@ -33,11 +33,18 @@ public final class CatalogExchange implements MessageReceiver {
     /** The sender's version, in reply to a content. */
     private static final byte ACKNOWLEDGEMENT = 3;
 
+    private static final long MIN_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final CatalogService catalogs;
     private final Transport transport;
     private final Executor executor;
     private final Map<Integer, Long> acknowledgedVersions = new HashMap<>();
     private final Set<Integer> unreachableNodeIds = new HashSet<>();
+    /** By node id, when the unanswered request for its version was first sent, and when the last answered one was. */
+    private final Map<Integer, Long> requestNanos = new HashMap<>();
+
+    private final Map<Integer, Long> confirmedNanos = new HashMap<>();
+    private long lastRequestNanos = System.nanoTime() - MIN_REQUEST_INTERVAL_NANOS;
     private volatile Content content = new Content(0, ByteBuffer.allocate(0));
 
     private record Content(long version, ByteBuffer compressed) {}
@@ -66,6 +73,10 @@ public final class CatalogExchange implements MessageReceiver {
             byte[] compressed = new byte[message.remaining()];
             message.get(compressed);
             executor.execute(() -> adoptCatalog(senderNodeId, version, compressed));
+        } else if (type == ACKNOWLEDGEMENT
+                && recordAnswer(senderNodeId)
+                && version > catalogs.getCatalog().version()) {
+            requestCatalog(transport, senderNodeId, catalogs.getCatalog().version());
         }
     }
 
@@ -77,9 +88,7 @@ public final class CatalogExchange implements MessageReceiver {
 
     /** Sends this node's catalog to all others, and waits until the reachable ones have {@code version}. */
     void announceVersion(long version, Duration timeout) {
-        List<Integer> peerIds = catalogs.getCatalog().nodes().keySet().stream()
-                .filter(nodeId -> nodeId != transport.getLocalNodeId())
-                .toList();
+        List<Integer> peerIds = listPeerIds();
         peerIds.forEach(this::sendCatalog);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         try {
@@ -89,6 +98,59 @@ public final class CatalogExchange implements MessageReceiver {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Waits until every node, reachable or not, has {@code version}. */
+    synchronized void waitForAllNodes(long version, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        try {
+            while (listPeerIds().stream().anyMatch(nodeId -> acknowledgedVersions.getOrDefault(nodeId, 0L) < version)
+                    && deadlineNanos - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Asks all nodes for their version. Every release acknowledges a content that is not newer than its own without reading it. */
+    void requestVersions() {
+        List<Integer> peerIds = listPeerIds();
+        synchronized (this) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - lastRequestNanos < MIN_REQUEST_INTERVAL_NANOS) {
+                return;
+            }
+            lastRequestNanos = nowNanos;
+            peerIds.forEach(nodeId -> requestNanos.putIfAbsent(nodeId, nowNanos));
+        }
+        peerIds.forEach(nodeId -> transport.send(nodeId, Channel.CATALOG, encodeHeader(CONTENT, 0)));
+    }
+
+    /** Returns whether a majority, with this node, had no newer version than it when asked at or after {@code sinceNanos}. */
+    synchronized boolean isConfirmedByMajority(long sinceNanos) {
+        List<Integer> peerIds = listPeerIds();
+        long confirmedCount = peerIds.stream()
+                .filter(nodeId -> confirmedNanos.getOrDefault(nodeId, sinceNanos - 1) - sinceNanos >= 0
+                        && acknowledgedVersions.getOrDefault(nodeId, 0L)
+                                <= catalogs.getCatalog().version())
+                .count();
+        return 2 * (confirmedCount + 1) > peerIds.size() + 1;
+    }
+
+    /** Returns whether a request was outstanding. */
+    private synchronized boolean recordAnswer(int nodeId) {
+        Long sentNanos = requestNanos.remove(nodeId);
+        if (sentNanos != null) {
+            confirmedNanos.put(nodeId, sentNanos);
+        }
+        return sentNanos != null;
+    }
+
+    private List<Integer> listPeerIds() {
+        return catalogs.getCatalog().nodes().keySet().stream()
+                .filter(nodeId -> nodeId != transport.getLocalNodeId())
+                .toList();
     }
 
     private synchronized void waitForAcknowledgement(int nodeId, long version, long deadlineNanos)

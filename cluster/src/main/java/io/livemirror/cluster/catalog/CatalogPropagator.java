@@ -1,42 +1,58 @@
 package io.livemirror.cluster.catalog;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.protocol.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps this node's catalog current: it runs the {@link CatalogExchange}, and polls the object store. */
+/**
+ * Keeps this node's catalog current: it runs the {@link CatalogExchange}, and polls the object store. A read of the store
+ * <em>confirms</em> the catalog as of its start. While the store is unavailable, the versions of a majority of the nodes do.
+ */
 public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogPropagator.class);
     private static final long POLL_INTERVAL_MILLIS = 1000;
     private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+    private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** How long a confirmation lets a node apply the rights in its catalog. A revocation waits that long for a silent node. */
+    private static final Duration RIGHTS_LEASE = Duration.ofSeconds(3);
 
     private final CatalogService catalogs;
+    private final CatalogExchange exchange;
     // One thread can block on the object store, which must not delay a peer's catalog.
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
             2, Thread.ofPlatform().name("catalog-", 1).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
-    private final ReentrantLock confirmationLock = new ReentrantLock();
-    private final AtomicLong startedReadCount = new AtomicLong();
-    private @Nullable LivemirrorException readFailure;
+    private volatile boolean isReading;
+    private volatile long readStartNanos = System.nanoTime();
+    private volatile long storeConfirmedNanos = readStartNanos - RIGHTS_LEASE.toNanos();
+    private volatile @Nullable LivemirrorException readFailure;
+    private volatile long revocationVersion;
+    private Catalog previousCatalog;
 
-    private CatalogPropagator(CatalogService catalogs) {
+    private CatalogPropagator(CatalogService catalogs, Transport transport) {
         this.catalogs = catalogs;
+        exchange = new CatalogExchange(catalogs, transport, executor);
+        previousCatalog = catalogs.getCatalog();
     }
 
     public static CatalogPropagator start(CatalogService catalogs, Transport transport) {
-        CatalogPropagator propagator = new CatalogPropagator(catalogs);
-        CatalogExchange exchange = new CatalogExchange(catalogs, transport, propagator.executor);
-        catalogs.setAnnouncer(version -> exchange.announceVersion(version, ACKNOWLEDGEMENT_TIMEOUT));
+        CatalogPropagator propagator = new CatalogPropagator(catalogs, transport);
+        catalogs.addListener(propagator::recordRevocation);
+        catalogs.setAnnouncer(propagator::announceVersion);
         var _ = propagator.executor.scheduleWithFixedDelay(
-                propagator::tryRefreshCatalog, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                propagator::requestConfirmation, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         return propagator;
     }
 
@@ -47,10 +63,18 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
 
     @Override
     public Catalog confirmCatalog() {
-        LivemirrorException failure = tryRefreshCatalog();
-        if (failure != null) {
-            throw new LivemirrorException(failure.getSqlState(), failure.getMessage(), failure);
-        }
+        requireConfirmation(System.nanoTime());
+        return getCatalog();
+    }
+
+    /** Returns once this node knows every revocation that has completed. The calling statement can be cancelled. */
+    public void confirmRights() {
+        requireConfirmation(System.nanoTime() - RIGHTS_LEASE.toNanos());
+    }
+
+    /** Like {@link #confirmCatalog}, but returns the known version after {@code timeout}. */
+    public Catalog tryConfirmCatalog(Duration timeout) {
+        waitForConfirmation(System.nanoTime(), timeout);
         return getCatalog();
     }
 
@@ -59,24 +83,84 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
         executor.shutdown();
     }
 
-    /** Returns the failure of a read that began after this call. Concurrent callers share that read. */
-    private @Nullable LivemirrorException tryRefreshCatalog() {
-        long earlierReadCount = startedReadCount.get();
-        confirmationLock.lock();
-        try {
-            if (startedReadCount.compareAndSet(earlierReadCount, earlierReadCount + 1)) {
-                catalogs.refresh();
-                readFailure = null;
+    private void recordRevocation(Catalog catalog) {
+        if (previousCatalog.roles().values().stream()
+                .anyMatch(role -> !role.isCoveredBy(catalog.roles().get(role.id())))) {
+            revocationVersion = catalog.version();
+        }
+        previousCatalog = catalog;
+    }
+
+    private void announceVersion(long version) {
+        exchange.announceVersion(version, ACKNOWLEDGEMENT_TIMEOUT);
+        if (revocationVersion >= version) {
+            exchange.waitForAllNodes(version, RIGHTS_LEASE);
+        }
+    }
+
+    private void requireConfirmation(long sinceNanos) {
+        if (!waitForConfirmation(sinceNanos, CONFIRMATION_TIMEOUT)) {
+            LivemirrorException failure = readFailure;
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "this node cannot confirm its definitions and rights, because it reaches neither the object store nor a majority of the nodes; connect to another node"
+                            + (failure == null ? "" : " (" + failure.getMessage() + ")"),
+                    failure);
+        }
+    }
+
+    private boolean waitForConfirmation(long sinceNanos, Duration timeout) {
+        long startNanos = System.nanoTime();
+        while (storeConfirmedNanos - sinceNanos < 0
+                && !(isStoreUnavailable() && exchange.isConfirmedByMajority(sinceNanos))) {
+            long elapsedNanos = System.nanoTime() - startNanos;
+            if (elapsedNanos > timeout.toNanos()) {
+                return false;
             }
-            return readFailure;
+            // After a failure the poll retries the store, so that waiting statements do not flood it.
+            if (readFailure == null) {
+                startRead();
+            }
+            if (isStoreUnavailable()) {
+                exchange.requestVersions();
+            }
+            LockSupport.parkNanos(Math.min(elapsedNanos / 4, MAX_CHECK_INTERVAL_NANOS));
+            ThreadBudget.checkCancellation();
+        }
+        return true;
+    }
+
+    private boolean isStoreUnavailable() {
+        return readFailure != null || (isReading && System.nanoTime() - readStartNanos > STORE_TIMEOUT.toNanos());
+    }
+
+    private void requestConfirmation() {
+        startRead();
+        if (isStoreUnavailable()) {
+            exchange.requestVersions();
+        }
+    }
+
+    private synchronized void startRead() {
+        if (!isReading) {
+            readStartNanos = System.nanoTime();
+            isReading = true;
+            executor.execute(this::readStore);
+        }
+    }
+
+    private void readStore() {
+        try {
+            catalogs.refresh();
+            storeConfirmedNanos = readStartNanos;
+            readFailure = null;
         } catch (LivemirrorException e) {
             if (readFailure == null) {
                 LOGGER.warn("Cannot refresh the catalog: {}", e.getMessage());
             }
             readFailure = e;
-            return e;
         } finally {
-            confirmationLock.unlock();
+            isReading = false;
         }
     }
 }

@@ -2,6 +2,8 @@ package io.livemirror.cluster.catalog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,16 @@ public record RoleDefinition(
     public RoleDefinition {
         settings = Map.copyOf(settings);
         grants = List.copyOf(grants);
+    }
+
+    /** Returns whether {@code successor}, which is null for a dropped role, has this role's password and all its rights. */
+    boolean isCoveredBy(@Nullable RoleDefinition successor) {
+        return successor != null
+                && (successor.administrator || !administrator)
+                && (successor.canLogin || !canLogin)
+                && Objects.equals(successor.scramVerifier, scramVerifier)
+                && (successor.grants.equals(grants)
+                        || Set.copyOf(successor.grants).containsAll(grants));
     }
 
     public RoleDefinition withScramVerifier(String verifier) {

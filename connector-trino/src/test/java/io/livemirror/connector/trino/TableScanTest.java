@@ -68,6 +68,17 @@ class TableScanTest {
                 .containsExactly("1|A@b.c|$1,500.00|10.0.0.1|{\"cold chain\"}|Äpfel");
     }
 
+    @Test
+    void readsNumericsOfDifferentScalesWithOnlyThePluginsLibraries() throws Exception {
+        mirror.executeNative("CREATE VIEW mixed AS SELECT id, (ARRAY[1.5, 19.99, 7])[id] AS amount FROM item");
+        try {
+            assertThat(mirror.queryTrino("SELECT CAST(sum(amount) AS double) FROM mixed"))
+                    .containsExactly("28.49");
+        } finally {
+            mirror.executeNative("DROP VIEW mixed");
+        }
+    }
+
     @AfterAll
     static void stopCluster() {
         mirror.close();

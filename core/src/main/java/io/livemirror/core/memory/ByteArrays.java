@@ -19,13 +19,18 @@ public final class ByteArrays {
     private static final int MAX_WORD_COMPARISON_BYTES = 4 * Long.BYTES;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    private static final long BASE_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
+    /** Loaded on first use, because the Trino plugin has neither Agrona nor the JVM option that it needs. */
+    private static final class ArrayLayout {
+        static final long BASE_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
+
+        private ArrayLayout() {}
+    }
 
     private ByteArrays() {}
 
     /** The caller has checked the bounds, once for several words. */
     private static long getLongUnchecked(byte[] data, int offset) {
-        return UnsafeApi.getLong(data, BASE_OFFSET + offset);
+        return UnsafeApi.getLong(data, ArrayLayout.BASE_OFFSET + offset);
     }
 
     public static long getLong(byte[] data, int offset) {

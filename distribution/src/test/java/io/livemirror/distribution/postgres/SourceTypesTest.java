@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestTools;
+import io.livemirror.distribution.fixture.Waits;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -133,10 +135,30 @@ class SourceTypesTest extends MirrorTestBase {
                 "CREATE TABLE fee (id int PRIMARY KEY, amount money, parts money[]); INSERT INTO fee VALUES (1, 1500, '{7,1500}')");
         cluster.execute(shard.formatCreateSource());
         assertEqualAfterLoad(shard, "TABLE fee");
+        Path file = cluster.getDirectory().resolve("fee.csv");
+        String port = String.valueOf(cluster.getNode(1).sqlPort());
+        Commands.runLivemirror("export", "--port", port, "--query", "SELECT amount FROM fee", file.toString())
+                .requireSuccess();
+        assertThat(Files.readString(file))
+                .contains(cluster.queryRows("SELECT amount FROM fee").getFirst());
         shard.execute("ALTER TABLE fee ADD tax money DEFAULT 25; INSERT INTO fee VALUES (2, -1234567.891)");
         assertEqualAfterLoad(
                 shard,
                 "SELECT *, amount::numeric, amount > '1499', amount + 1.5::money, amount::text::money, sum(amount) OVER () / 7 FROM fee");
+    }
+
+    @Test
+    void preparedStatementFollowsNewEnumLabels() throws Exception {
+        shard.execute("""
+                CREATE TYPE stage AS ENUM ('new'); CREATE TABLE task (id int PRIMARY KEY, stage stage); INSERT INTO task VALUES (1, 'new')""");
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE task");
+        try (Connection connection = cluster.connect(1)) {
+            Sql.execute(connection, "PREPARE by_stage AS SELECT id, stage FROM task WHERE stage = $1");
+            shard.execute("ALTER TYPE stage ADD VALUE 'done'", "INSERT INTO task VALUES (2, 'done')");
+            Waits.waitUntil(() -> assertThat(Sql.queryRows(connection, "EXECUTE by_stage('done')"))
+                    .containsExactly("2|done"));
+        }
     }
 
     @Test

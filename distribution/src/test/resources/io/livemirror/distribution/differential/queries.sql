@@ -298,3 +298,7 @@ SELECT count(*), row_number() OVER () FROM (SELECT id FROM a ORDER BY x) s
 SELECT v, count(*) OVER (ORDER BY v RANGE BETWEEN 1 FOLLOWING AND 10 FOLLOWING), count(*) OVER (ORDER BY v RANGE 10 PRECEDING) FROM (VALUES (9223372036854775807), (9223372036854775806), (-9223372036854775807)) t (v)
 SELECT k FROM a GROUP BY k HAVING EXISTS (SELECT FROM b WHERE b.id > max(a.id)) -- unsupported
 SELECT normalize('a', NFC) -- unsupported
+SELECT sum(t::int) FILTER (WHERE t <> 'x'), max(CASE WHEN t <> 'x' THEN (SELECT y FROM a WHERE a.id = v.t::int) END) FROM (VALUES ('1'), ('x')) v (t)
+WITH RECURSIVE total AS (SELECT count(*) FROM a), a AS (SELECT 1) TABLE total -- unsupported
+SELECT percentile_disc(k / 9.0) WITHIN GROUP (ORDER BY x) FROM a GROUP BY ROLLUP (k) -- unsupported
+SELECT k, percentile_disc(k / 9.0) WITHIN GROUP (ORDER BY x) FROM a GROUP BY k

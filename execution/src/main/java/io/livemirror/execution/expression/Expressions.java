@@ -106,11 +106,15 @@ public final class Expressions {
                         : node);
     }
 
-    /** Returns whether some row may make {@code expression} raise an error. An implicit cast only widens. */
+    /** Returns whether some row may make {@code expression} raise an error. A cast that could be implicit only widens. */
     public static boolean canFail(Expression expression) {
         return containsNode(
                 expression,
-                node -> node instanceof Expression.Call || (node instanceof Expression.Cast cast && cast.explicit()));
+                node -> (node instanceof Expression.Call
+                                || (node instanceof Expression.Cast cast
+                                        && !Coercions.canCoerceImplicitly(
+                                                cast.operand().type(), cast.type())))
+                        && !findColumns(node).isEmpty());
     }
 
     /** Returns the operands of nested ANDs; none for the constant true. */

@@ -4,6 +4,9 @@ import io.livemirror.session.OutputBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Frames messages to a client. They are sent on {@link #flush}, or when 64 KiB have accumulated; a slow client then
@@ -15,6 +18,7 @@ public final class MessageWriter {
 
     private final OutputStream output;
     private final OutputBuffer buffer = new OutputBuffer();
+    private final ReentrantLock outputLock = new ReentrantLock();
     private int completeLength;
 
     public MessageWriter(OutputStream output) {
@@ -48,13 +52,32 @@ public final class MessageWriter {
         buffer.clear(MAX_IDLE_BUFFER_BYTES);
     }
 
+    /** Repeats a constant ParameterStatus, which is valid at any time, unless a write is in progress. Any thread may call it. */
+    public void sendProbe() throws IOException {
+        if (outputLock.tryLock()) {
+            try {
+                byte[] fields = "server_encoding\0UTF8\0".getBytes(StandardCharsets.US_ASCII);
+                output.write(ByteBuffer.allocate(1 + Integer.BYTES + fields.length)
+                        .put((byte) 'S')
+                        .putInt(Integer.BYTES + fields.length)
+                        .put(fields)
+                        .array());
+            } finally {
+                outputLock.unlock();
+            }
+        }
+    }
+
     private void sendMessages() {
         buffer.truncate(completeLength);
         completeLength = 0;
+        outputLock.lock();
         try {
             buffer.transferTo(output);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        } finally {
+            outputLock.unlock();
         }
     }
 }

@@ -55,10 +55,13 @@ final class ClientConnection {
                     serveSession(startup.getSocket(), login);
                 }
             } catch (LivemirrorException error) {
-                if (error.getSqlState() == SqlState.INVALID_PASSWORD) {
+                boolean isWrongPassword = error.getSqlState() == SqlState.INVALID_PASSWORD;
+                if (isWrongPassword || error.getSqlState() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION) {
+                    // The role's name is not logged, because it can be a mistyped password.
                     LOGGER.info(
-                            "Refused a SQL connection from {}: wrong role or password",
-                            tcpSocket.getInetAddress().getHostAddress());
+                            "Refused a SQL connection from {}: {}",
+                            tcpSocket.getInetAddress().getHostAddress(),
+                            isWrongPassword ? "wrong role or password" : "no TLS, or a role that cannot log in");
                 }
                 startup.getSocket().getResponses().writeError(error, true);
                 startup.getSocket().getResponses().flush();

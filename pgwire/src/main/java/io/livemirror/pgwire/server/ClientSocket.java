@@ -4,6 +4,7 @@ import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.livemirror.pgwire.protocol.FrontendMessage;
 import io.livemirror.pgwire.protocol.MessageReader;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -80,8 +81,20 @@ final class ClientSocket {
         }
     }
 
-    /** Looks past the unread messages for the end of the stream, without consuming them. Any thread may call it. */
+    /** If unread messages hide the end of the stream, it writes, which fails once the client is gone. Any thread may call it. */
     boolean isDisconnected() {
+        try {
+            if (hasFullInputBuffer()) {
+                responses.sendProbe();
+            }
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    /** Looks past the unread messages without consuming them, and throws at the end of the stream. */
+    private boolean hasFullInputBuffer() throws IOException {
         if (!inputLock.tryLock()) {
             return false;
         }
@@ -89,14 +102,16 @@ final class ClientSocket {
             input.mark(BUFFER_BYTES);
             try {
                 socket.setSoTimeout(1);
-                return input.readNBytes(BUFFER_BYTES - 1).length < BUFFER_BYTES - 1;
+
+                if (input.readNBytes(BUFFER_BYTES - 1).length < BUFFER_BYTES - 1) {
+                    throw new EOFException();
+                }
+                return true;
             } catch (SocketTimeoutException _) {
                 return false;
             } finally {
                 input.reset();
             }
-        } catch (IOException _) {
-            return true;
         } finally {
             inputLock.unlock();
         }

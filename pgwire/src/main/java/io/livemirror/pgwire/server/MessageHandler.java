@@ -125,7 +125,7 @@ final class MessageHandler {
 
     private void handleBind(FrontendMessage message) {
         String portalName = message.readString();
-        PreparedStatement statement = session.getObjects().getStatement(message.readString());
+        PreparedStatement statement = session.getPreparedStatement(message.readString());
         List<DataType> types = statement.parameterTypes();
         boolean[] parameterFormats = readFormats(message);
         int parameterCount = message.readUnsignedShort();

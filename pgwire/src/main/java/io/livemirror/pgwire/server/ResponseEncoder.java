@@ -13,6 +13,7 @@ import io.livemirror.session.OutputBuffer;
 import io.livemirror.session.ResultReceiver;
 import io.livemirror.session.RowFormat;
 import io.livemirror.sql.relation.Relation.Column;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 
@@ -35,6 +36,10 @@ final class ResponseEncoder implements ResultReceiver {
 
     void flush() {
         writer.flush();
+    }
+
+    void sendProbe() throws IOException {
+        writer.sendProbe();
     }
 
     void writeEmptyMessage(char type) {

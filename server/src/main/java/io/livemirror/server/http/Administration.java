@@ -123,6 +123,12 @@ public record Administration(
         if (source == null) {
             throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "source \"%s\" does not exist".formatted(name));
         }
+        if (source.finished()) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "source \"%s\" is finished, so its tables could not be reloaded; put the unreadable object back from a backup, or run DROP SOURCE"
+                            .formatted(name));
+        }
         rowDiscarding.accept(source.id());
         return new Outcome(
                 "source \"%s\" continues without the rows of its unreadable tables; reload those tables"

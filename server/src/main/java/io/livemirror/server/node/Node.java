@@ -168,6 +168,7 @@ final class Node {
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs,
+                propagator,
                 queries,
                 host.getWatermarks(),
                 transport,

@@ -44,8 +44,13 @@ final class CommonTableBinder {
                         table.position(),
                         "WITH query name \"" + table.name() + "\" specified more than once");
             }
-            BoundQuery definition =
-                    with.recursive() ? bindRecursive(table, scope) : queries.bindQuery(table.query(), scope);
+            List<String> laterNames = with.tables().stream()
+                    .skip(with.recursive() ? names.size() : with.tables().size())
+                    .map(Query.CommonTable::name)
+                    .toList();
+            BoundQuery definition = with.recursive()
+                    ? bindRecursive(table, scope.addLaterTables(laterNames))
+                    : queries.bindQuery(table.query(), scope);
             // The sort keys follow the visible columns, so that each reader can restore the definition's order.
             List<Expression> values = new ArrayList<>(NamedColumn.getValues(definition.columns()));
             List<Assignment> assignments = new ArrayList<>();

@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.aggregate.AggregateFunctions;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
@@ -14,7 +15,9 @@ import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.EmptyGroups;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
@@ -152,6 +155,7 @@ final class GroupingBinder {
     }
 
     LogicalNode addAggregate(LogicalNode input) {
+        calls.aggregates.forEach(this::checkDirectArguments);
         Aggregate aggregate = new Aggregate(List.copyOf(keys), List.copyOf(calls.aggregates));
         LogicalNode plan = context.pendingOperators.attachOperators(input, OperatorRewriter.getExpressions(aggregate));
         if (sets.size() == 1) {
@@ -181,6 +185,24 @@ final class GroupingBinder {
                 .addColumns(groups.corrections())
                 .addColumns(
                         bindGroupingCalls(new Expression.Coalesce(List.of(setIndex, emptySetIndex), DataType.INTEGER)));
+    }
+
+    /** An ordered-set aggregate takes its fraction from a group's first row, so that must be the same in all its rows. */
+    private void checkDirectArguments(AggregateInvocation call) {
+        if (AggregateFunctions.isOrderedSet(call.name())) {
+            for (Expression argument :
+                    call.arguments().subList(1, call.arguments().size())) {
+                if (!context.pendingOperators.hasPendingColumn(argument)) {
+                    ColumnSet columns = ColumnSet.of(replaceKeys(argument));
+                    if (IntStream.range(0, keys.size())
+                            .anyMatch(index -> columns.contains(keys.get(index).column())
+                                    && !sets.stream().allMatch(set -> set.contains(index)))) {
+                        throw LivemirrorException.createUnsupported(
+                                "a direct argument of " + call.name() + " that some grouping sets omit");
+                    }
+                }
+            }
+        }
     }
 
     private List<Assignment> bindGroupingCalls(Expression setIndex) {

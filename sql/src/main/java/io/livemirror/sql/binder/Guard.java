@@ -13,10 +13,7 @@ import java.util.function.Predicate;
 /** Keeps an operand that a plan computes for all rows from failing on those for which {@code condition} is not true. */
 record Guard(Expression condition) {
     Expression protectValue(Expression value) {
-        boolean needsGuard = !condition.equals(Literal.TRUE)
-                && Expressions.canFail(value)
-                && !ColumnSet.of(value).isEmpty();
-        return needsGuard ? createCase(value) : value;
+        return !condition.equals(Literal.TRUE) && Expressions.canFail(value) ? createCase(value) : value;
     }
 
     /** Protects each computation of a subquery that reads an outer row. Plain comparisons remain join keys. */

@@ -14,6 +14,7 @@ import io.livemirror.sql.ast.FromItem;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.binder.FromBinder.BoundFrom;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator;
 import io.livemirror.sql.logical.LogicalOperator.Scan;
 import io.livemirror.sql.logical.LogicalOperator.VirtualScan;
 import io.livemirror.sql.relation.Relation;
@@ -125,7 +126,8 @@ final class RelationBinder {
             BoundQuery query = expansion.bindQuery();
             List<NamedColumn> columns = NamedColumn.renameColumns(view.name(), query.columns(), view.columnNames());
             return new BoundQuery(
-                    query.plan(), columns.subList(0, view.columnNames().size()));
+                    addBarrier(query.plan()),
+                    columns.subList(0, view.columnNames().size()));
         } catch (LivemirrorException exception) {
             // The error's own position is in the view's text, which the client does not have.
             throw new LivemirrorException(
@@ -136,6 +138,13 @@ final class RelationBinder {
         } finally {
             context.openViews.removeLast();
         }
+    }
+
+    private static LogicalNode addBarrier(LogicalNode view) {
+        boolean filtersRows = view.listOperators().stream()
+                .anyMatch(operator ->
+                        operator instanceof LogicalOperator.Filter || operator instanceof LogicalOperator.Join);
+        return filtersRows && !view.hasAtMostOneRow() ? LogicalNode.of(LogicalOperator.Limit.BARRIER, view) : view;
     }
 
     private NamedColumn createColumn(String name, DataType type) {

@@ -7,6 +7,7 @@ import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.logical.OrderKey;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 record Scope(
         @Nullable Scope parent, List<Range> ranges, List<NamedColumn> columns, Map<String, CommonTable> commonTables) {
     static final Scope EMPTY = new Scope(null, List.of(), List.of(), Map.of());
+
+    private static final CommonTable LATER_TABLE = new CommonTable(-1, List.of(), List.of(), List.of());
 
     /**
      * A FROM item.
@@ -52,9 +55,21 @@ record Scope(
         return new Scope(this, List.of(), List.of(), Map.of(name, table));
     }
 
+    /** In WITH RECURSIVE, the names of later queries already hide the tables that have them. */
+    Scope addLaterTables(List<String> names) {
+        return new Scope(
+                this,
+                List.of(),
+                List.of(),
+                names.stream().distinct().collect(Collectors.toMap(name -> name, _ -> LATER_TABLE)));
+    }
+
     @Nullable
     CommonTable findCommonTable(String name) {
         CommonTable table = commonTables.get(name);
+        if (LATER_TABLE.equals(table)) {
+            throw LivemirrorException.createUnsupported("a reference to the later WITH query \"" + name + "\"");
+        }
         return table != null || parent == null ? table : parent.findCommonTable(name);
     }
 

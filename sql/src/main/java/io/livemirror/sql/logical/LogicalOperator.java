@@ -100,6 +100,9 @@ public sealed interface LogicalOperator {
 
     record Limit(@Nullable Expression limit, @Nullable Expression offset, List<Expression> tieKeys)
             implements LogicalOperator {
+        /** Passes all rows, and keeps a reader's expressions that can fail away from the rows that a view filters. */
+        public static final Limit BARRIER = new Limit(null, null, List.of());
+
         /** Returns the limit if it is a valid constant without an offset or ties, and otherwise null. */
         public @Nullable Literal findPlainCount() {
             return limit instanceof Literal count

@@ -41,7 +41,8 @@ final class ColumnPruner {
         LogicalNode pruned = new LogicalNode(operator, node.getInputs());
         ColumnSet inputColumns = pruned.findRequiredInputColumns(required);
         boolean isInputOrderRequired = switch (operator) {
-            case Limit _, DistinctOn _ -> true;
+            case Limit limit -> isOrderRequired || !limit.equals(Limit.BARRIER);
+            case DistinctOn _ -> true;
             case Filter _, Compute _, TableFunction _, With _, BindReference _ -> isOrderRequired;
             default -> false;
         };

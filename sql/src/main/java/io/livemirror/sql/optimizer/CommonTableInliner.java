@@ -56,6 +56,7 @@ record CommonTableInliner(ColumnAllocator allocator) {
                         .allMatch(operator -> operator instanceof Scan
                                 || operator instanceof Filter
                                 || operator instanceof Compute
+                                || operator.equals(LogicalOperator.Limit.BARRIER)
                                 || operator instanceof Join
                                 || operator instanceof SetOperation);
     }

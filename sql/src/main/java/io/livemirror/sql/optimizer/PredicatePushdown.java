@@ -10,12 +10,14 @@ import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Join;
+import io.livemirror.sql.logical.LogicalOperator.Limit;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
@@ -61,6 +63,7 @@ final class PredicatePushdown {
             case Sort _, TableFunction _ ->
                 pushThroughAssignments(
                         node, List.of(), conjuncts, node.getInput().getOutputColumns());
+            case Limit limit when limit.equals(Limit.BARRIER) -> pushThroughBarrier(node, conjuncts);
             case With _, BindReference _ ->
                 node.withInputs(pushPredicates(node.getInput()), pushConjuncts(node.getSecondInput(), conjuncts));
             case SetOperation operation
@@ -68,6 +71,33 @@ final class PredicatePushdown {
             case Join join -> pushIntoJoin(join, node.getInput(), node.getSecondInput(), conjuncts);
             default -> node.mapInputs(PredicatePushdown::pushPredicates).addFilter(conjuncts);
         };
+    }
+
+    /** Pushes the conjuncts that cannot fail, also once the view's own expressions are substituted in them. */
+    private static LogicalNode pushThroughBarrier(LogicalNode node, List<Expression> conjuncts) {
+        ColumnSet unsafeColumns = ColumnSet.EMPTY;
+        for (LogicalOperator operator : node.listOperators().reversed()) {
+            List<Assignment> assignments = switch (operator) {
+                case Compute compute -> compute.assignments();
+                case Aggregate aggregate -> aggregate.keys();
+                case SetOperation union ->
+                    union.inputValues().stream()
+                            .flatMap(values -> IntStream.range(0, values.size())
+                                    .mapToObj(index ->
+                                            new Assignment(union.columns().get(index), values.get(index))))
+                            .toList();
+                default -> List.of();
+            };
+            for (Assignment assignment : assignments) {
+                if (Expressions.canFail(assignment.value()) || unsafeColumns.isReadBy(assignment.value())) {
+                    unsafeColumns = unsafeColumns.unite(ColumnSet.of(assignment.column()));
+                }
+            }
+        }
+        List<Expression> remaining = new ArrayList<>(conjuncts);
+        List<Expression> pushed = removeConjuncts(
+                remaining, Predicate.not(Expressions::canFail).and(Predicate.not(unsafeColumns::isReadBy)));
+        return node.withInputs(pushConjuncts(node.getInput(), pushed)).addFilter(remaining);
     }
 
     private static ColumnSet selectColumns(List<Expression> keys) {

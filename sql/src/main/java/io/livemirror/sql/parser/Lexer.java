@@ -7,6 +7,8 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Splits SQL text into tokens by PostgreSQL's rules, with {@code standard_conforming_strings} on. */
 final class Lexer {
@@ -14,6 +16,8 @@ final class Lexer {
     record Hint(String text, int start) {}
 
     private static final int MAX_IDENTIFIER_BYTES = 63;
+    private static final Pattern SECRET_STATEMENT =
+            Pattern.compile("\\b(?:create|alter)\\s++(?:source|role|user)\\b|://", Pattern.CASE_INSENSITIVE);
     private static final char BYTE_ORDER_MARK = 0xFEFF;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
@@ -275,9 +279,17 @@ final class Lexer {
     }
 
     private LivemirrorException createError(String message) {
-        String context = sql.substring(tokenStart, Math.min(index, sql.length()));
-        return new LivemirrorException(
-                SqlState.SYNTAX_ERROR, message + " at or near \"" + context + "\"", tokenPosition, null);
+        String context = describeContext(sql, tokenStart, Math.min(index, sql.length()));
+        return new LivemirrorException(SqlState.SYNTAX_ERROR, message + context, tokenPosition, null);
+    }
+
+    /** Quotes the text of a syntax error, unless it can be a password or a URL. The error still has its position. */
+    static String describeContext(String sql, int start, int end) {
+        String context = sql.substring(start, end);
+        boolean mayBeSecret = SECRET_STATEMENT.matcher(sql).region(0, end).find();
+        return mayBeSecret && !Keywords.isReserved(context.toLowerCase(Locale.ROOT))
+                ? ""
+                : " at or near \"" + context + "\"";
     }
 
     private static boolean isDigit(char character) {

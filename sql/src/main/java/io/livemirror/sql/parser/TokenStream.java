@@ -224,7 +224,7 @@ final class TokenStream {
         return createSyntaxError(
                 token.kind() == Kind.END
                         ? "syntax error at end of input"
-                        : "syntax error at or near \"" + sql.substring(token.start(), token.end()) + "\"");
+                        : "syntax error" + Lexer.describeContext(sql, token.start(), token.end()));
     }
 
     LivemirrorException createSyntaxError(String message) {

@@ -1,0 +1,90 @@
+package io.livemirror.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.objectstore.MemoryObjectStore;
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.MessageReceiver;
+import io.livemirror.protocol.transport.Transport;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Three nodes, of which the third can lose the object store and its peers. */
+class CatalogConfirmationTest {
+    private final MemoryObjectStore objects = new MemoryObjectStore();
+    private final InterceptedObjectStore thirdStore = new InterceptedObjectStore(objects);
+    private final Map<Integer, MessageReceiver> receivers = new ConcurrentHashMap<>();
+    private final List<CatalogPropagator> propagators = new ArrayList<>();
+    private volatile boolean isThirdConnected = true;
+    private CatalogService first;
+
+    @BeforeEach
+    void startNodes() throws IOException {
+        first = new CatalogService(objects);
+        first.update(editor -> {
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                editor.putNode(new NodeDefinition(nodeId, "localhost", 1, 2, 3, 4, "", false));
+            }
+        });
+        for (CatalogService catalogs : List.of(first, new CatalogService(objects), new CatalogService(thirdStore))) {
+            propagators.add(CatalogPropagator.start(catalogs, new DirectTransport(propagators.size() + 1)));
+        }
+    }
+
+    @AfterEach
+    void stopNodes() {
+        propagators.forEach(CatalogPropagator::close);
+    }
+
+    @Test
+    void isolatedNodeAppliesNoRevokedRightAndCatchesUpFromItsPeers() {
+        CatalogPropagator third = propagators.getLast();
+        third.confirmRights();
+        isThirdConnected = false;
+        thirdStore.isAvailable = false;
+        Catalog revoked = first.update(
+                editor -> editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password")));
+
+        assertThatThrownBy(third::confirmRights).hasMessageContaining("cannot confirm");
+
+        isThirdConnected = true;
+        assertThat(third.confirmCatalog()).isEqualTo(revoked);
+    }
+
+    private final class DirectTransport implements Transport {
+        private final int localNodeId;
+
+        DirectTransport(int localNodeId) {
+            this.localNodeId = localNodeId;
+        }
+
+        @Override
+        public int getLocalNodeId() {
+            return localNodeId;
+        }
+
+        @Override
+        public void send(int nodeId, Channel channel, ByteBuffer... parts) {
+            if (receivers.containsKey(nodeId) && (isThirdConnected || (nodeId != 3 && localNodeId != 3))) {
+                ByteBuffer message = ByteBuffer.allocate(
+                        Arrays.stream(parts).mapToInt(ByteBuffer::remaining).sum());
+                Arrays.stream(parts).forEach(part -> message.put(part.duplicate()));
+                receivers.get(nodeId).onMessage(localNodeId, message.flip());
+            }
+        }
+
+        @Override
+        public void register(Channel channel, MessageReceiver receiver) {
+            receivers.put(localNodeId, receiver);
+        }
+    }
+}
