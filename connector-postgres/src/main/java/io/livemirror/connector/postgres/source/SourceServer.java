@@ -48,7 +48,7 @@ public final class SourceServer {
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
             SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off; SET statement_timeout = 0;
             SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0; SET synchronous_commit = local;
-            SET default_transaction_isolation = 'read committed'; SET jit = off""";
+            SET default_transaction_isolation = 'read committed'; SET jit = off; SET standard_conforming_strings = on""";
 
     private static final int SOCKET_TIMEOUT_SECONDS = 60;
 
