@@ -1,0 +1,20 @@
+# C18: Trino missed a replaced column, and a fast clock can hide an equal delay
+
+**Found by** a review of the documented limits, by reading. It has no script.
+
+**How it showed.** A split read a column or a view that had been replaced by one of the same name and type since the query's snapshot. Separately, a source
+whose clock is ahead by exactly the delay of its changes passes `max_staleness`.
+
+**Cause.** Splits read with `as_of_timestamp`, which used the newest definitions unchecked. For the clock, see below.
+
+**Fix.** The [check of `as_of_timestamp`](c7-snapshots-across-source-changes.md) fails such a split with `40001`.
+
+The second case has no fix for a pushed source. Take one whose clock is right and whose changes arrive at once, and one whose clock is 3 s ahead and whose
+changes wait 3 s before they reach the sender. Both give the cluster the same bytes at the same moments, and only the second is stale. Refusing it
+means refusing the first.
+
+**Rejected.** A round trip measures only the delay after the sender. A PostgreSQL source could be asked for its clock over a second connection; that is not built.
+
+**Test.** `HeldSnapshotTest.asOfTimestampFailsAfterAChangeOfWhatItReads`, with the settings that a split uses.
+
+**Cost.** See C7.
