@@ -17,7 +17,7 @@ for 15 s, each source therefore writes one at once after DDL.
 Requiring a new checkpoint after every kind of DDL would let a job that only creates tables or roles starve backups, although
 an added definition changes no row at the cut.
 
-**Test.** `CutSelectionTest`, and `BackupUnderDdlTest` on real processes.
+**Test.** `CutSelectionTest`, and `tools/repro/operator/random_backups.py` on real processes.
 
 **Cost.** DDL that changes or drops a definition delays a running backup by one checkpoint. A backup times out if such DDL
 never pauses for about 2 s.

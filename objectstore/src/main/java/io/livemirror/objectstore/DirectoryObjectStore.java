@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An object store in a directory that all nodes can reach. Nodes read its files in place. */
 public final class DirectoryObjectStore implements ObjectStore {
@@ -44,17 +45,35 @@ public final class DirectoryObjectStore implements ObjectStore {
     private final Path uploadDirectory;
 
     private final DiskSpace diskSpace;
+    private volatile @Nullable Path marker;
 
+    /** Opens a cluster's store, and makes all files in it private. */
     public DirectoryObjectStore(Path root) throws IOException {
+        this(root, true);
+    }
+
+    private DirectoryObjectStore(Path root, boolean restrictsAccess) throws IOException {
 
         Path absoluteRoot = root.toAbsolutePath().normalize();
         createDirectories(absoluteRoot.resolve(UPLOAD_DIRECTORY_NAME));
         // A listing does not follow a symbolic link.
         this.root = absoluteRoot.toRealPath();
         this.uploadDirectory = this.root.resolve(UPLOAD_DIRECTORY_NAME);
-        PrivateFiles.restrictAccess(this.root);
+        if (restrictsAccess) {
+            PrivateFiles.restrictAccess(this.root);
+        }
         deleteAbandonedUploads();
         diskSpace = DiskSpace.measureDirectory(this.root);
+    }
+
+    /** Opens a directory that may hold other programs' files, and changes no permission. */
+    public static DirectoryObjectStore openSharedDirectory(Path root) throws IOException {
+        return new DirectoryObjectStore(root, false);
+    }
+
+    @Override
+    public void requireMarker(String key) {
+        marker = resolveKey(key);
     }
 
     @Override
@@ -79,6 +98,7 @@ public final class DirectoryObjectStore implements ObjectStore {
         try {
             return Files.readAllBytes(resolveKey(key));
         } catch (NoSuchFileException e) {
+            checkMounted();
             throw new NoSuchFileException(key);
         }
     }
@@ -87,6 +107,9 @@ public final class DirectoryObjectStore implements ObjectStore {
     public byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
         try (FileChannel channel = FileChannel.open(resolveKey(key), READ)) {
             return Channels.newInputStream(channel.position(offset)).readNBytes(maxByteCount);
+        } catch (NoSuchFileException e) {
+            checkMounted();
+            throw new NoSuchFileException(key);
         }
     }
 
@@ -96,6 +119,7 @@ public final class DirectoryObjectStore implements ObjectStore {
         try {
             return new LocalFile(() -> path, Files.size(path), () -> {});
         } catch (NoSuchFileException e) {
+            checkMounted();
             throw new NoSuchFileException(key);
         }
     }
@@ -123,6 +147,7 @@ public final class DirectoryObjectStore implements ObjectStore {
                 throw failure;
             }
         });
+        checkMounted();
         Collections.sort(keys);
         return keys;
     }
@@ -135,6 +160,7 @@ public final class DirectoryObjectStore implements ObjectStore {
             // While the file is open, removing its name frees no blocks.
             channel = FileChannel.open(path, READ);
         } catch (NoSuchFileException _) {
+            checkMounted();
             return;
         }
         try {
@@ -162,14 +188,25 @@ public final class DirectoryObjectStore implements ObjectStore {
     private void publish(String key, MemorySegment content, Publication publication) throws IOException {
         Path target = resolveKey(key);
         Path directory = Objects.requireNonNull(target.getParent());
+        checkMounted();
         createDirectories(directory);
         Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
         try (DiskFile file = Disk.LOCAL.openFile(upload)) {
             file.writePaced(0, content);
             publication.publish(upload, target);
             syncDirectory(directory);
+            checkMounted();
         } finally {
             Files.deleteIfExists(upload);
+        }
+    }
+
+    /** Without the marker, an absent object proves nothing, and a stored one may be only in the mount point. */
+    private void checkMounted() throws IOException {
+        Path required = marker;
+        if (required != null && !Files.exists(required)) {
+            throw new IOException(
+                    "%s is missing, so the cluster's object_store is not mounted there".formatted(required));
         }
     }
 

@@ -55,6 +55,9 @@ public interface ObjectStore extends AutoCloseable {
         };
     }
 
+    /** Makes the store count as unavailable while it lacks the object {@code key}, as an empty mount point does. */
+    default void requireMarker(String key) {}
+
     /** Returns whether each request crosses a network. */
     default boolean isRemote() {
         return false;

@@ -1,6 +1,7 @@
 package io.livemirror.objectstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
@@ -9,6 +10,9 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,5 +36,31 @@ class DirectoryObjectStoreTest {
             file.readBytes(0, target);
             assertThat(target.toArray(ValueLayout.JAVA_BYTE)).containsExactly(1, 2, 3);
         }
+    }
+
+    @Test
+    void emptyMountPointIsAnOutageAndReceivesNoObject(@TempDir Path parent) throws IOException {
+        Path root = parent.resolve("objects");
+        MemorySegment content = MemorySegment.ofArray(new byte[1]);
+        DirectoryObjectStore mounted = new DirectoryObjectStore(root);
+        mounted.put("owner/cluster", content);
+        mounted.requireMarker("owner/cluster");
+        Files.move(root, parent.resolve("unmounted"));
+        DirectoryObjectStore mountPoint = new DirectoryObjectStore(root);
+
+        assertThatThrownBy(() -> mounted.put("sources/1/a", content)).hasMessageContaining("not mounted");
+        assertThatThrownBy(() -> mounted.get("sources/1/a")).hasMessageContaining("not mounted");
+        assertThatThrownBy(() -> mounted.list("holds/")).hasMessageContaining("not mounted");
+        assertThat(mountPoint.list("")).isEmpty();
+    }
+
+    @Test
+    void sharedDirectoryKeepsThePermissionsOfOtherFiles(@TempDir Path root) throws IOException {
+        Set<PosixFilePermission> permissions = PosixFilePermissions.fromString("rw-r--r--");
+        Path report = Files.setPosixFilePermissions(Files.createFile(root.resolve("report")), permissions);
+
+        DirectoryObjectStore.openSharedDirectory(root).put("backups/a", MemorySegment.ofArray(new byte[1]));
+
+        assertThat(Files.getPosixFilePermissions(report)).isEqualTo(permissions);
     }
 }

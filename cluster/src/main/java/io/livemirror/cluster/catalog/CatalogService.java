@@ -172,7 +172,8 @@ public final class CatalogService {
         }
     }
 
-    private static @Nullable Catalog readLocalCopy(Path file) throws IOException {
+    /** Returns null if {@code file} is missing or damaged. */
+    public static @Nullable Catalog readLocalCopy(Path file) throws IOException {
         try {
             return Files.exists(file) ? CatalogStore.decodeCatalog(Files.readAllBytes(file), file.toString()) : null;
         } catch (LivemirrorException e) {

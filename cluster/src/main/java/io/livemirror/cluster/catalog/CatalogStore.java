@@ -84,6 +84,7 @@ public final class CatalogStore {
     /** Marks the store as that of {@code clusterId}, which stays recognizable if every catalog object is lost. */
     void recordOwner(String clusterId) throws IOException {
         objectStore.putIfAbsent(OWNER_PREFIX + clusterId, TOMBSTONE);
+        objectStore.requireMarker(OWNER_PREFIX + clusterId);
     }
 
     /** Returns 0 if there is no catalog. */
@@ -93,6 +94,12 @@ public final class CatalogStore {
                 .mapToLong(key -> Long.parseLong(key.substring(KEY_PREFIX.length())))
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns null if the newest version is missing or unreadable. It repairs nothing. */
+    public @Nullable Catalog findNewestCatalog() throws IOException {
+        long version = findNewestVersion();
+        return version == 0 ? null : findCatalog(version);
     }
 
     /** Returns the newest catalog if it is newer than {@code version}. */
@@ -175,7 +182,7 @@ public final class CatalogStore {
     }
 
     /** Throws {@link SqlState#CONFIG_FILE_ERROR} unless one of the two catalogs was derived from the other. */
-    static void checkSameHistory(Catalog known, Catalog stored) {
+    public static void checkSameHistory(Catalog known, Catalog stored) {
         Catalog older = known.version() <= stored.version() ? known : stored;
         Catalog newer = known.version() <= stored.version() ? stored : known;
         String ancestorId = newer.identity().findVersionId(newer.version() - older.version());
@@ -187,7 +194,8 @@ public final class CatalogStore {
             throw new LivemirrorException(
                     SqlState.CONFIG_FILE_ERROR,
                     ("data_directory has catalog version %d of cluster %s, and object_store has version %d of cluster %s,"
-                                    + " which has another history. Correct object_store, or start with an empty data_directory")
+                                    + " which has another history. Correct object_store. If it is a copy that was put back, stop all"
+                                    + " nodes, put it back again and start this node first. Emptying data_directory loses its logs")
                             .formatted(
                                     known.version(),
                                     known.identity().incarnationId(),

@@ -7,6 +7,5 @@ import io.livemirror.cluster.catalog.NodeDefinition;
  *
  * @param diskId changes when the data directory is erased or copied
  * @param hasLog whether the data directory has a write-ahead log
- * @param storeLocation differs between an object store and its copy
  */
-public record NodeIdentity(NodeDefinition node, String diskId, boolean hasLog, String storeLocation) {}
+public record NodeIdentity(NodeDefinition node, String diskId, boolean hasLog, StoreLocation storeLocation) {}

@@ -3,6 +3,7 @@ package io.livemirror.cluster.identity;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.ClusterIdentity;
 import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
 import io.livemirror.cluster.catalog.NodeDefinition;
@@ -11,14 +12,21 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +41,7 @@ public final class NodeRegistration implements AutoCloseable {
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(8);
     private static final int POLLS_PER_CATALOG_CHECK = 20;
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
     private final CatalogService catalogs;
     private final StoreProbe probe;
@@ -41,6 +50,8 @@ public final class NodeRegistration implements AutoCloseable {
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("registration").daemon().factory());
     private final String incarnationId;
+    private final String storeName;
+    private final Duration probeTimeout;
     private String answeredRequest = "";
     private String previousFailure = "";
     private long pollCount;
@@ -48,6 +59,13 @@ public final class NodeRegistration implements AutoCloseable {
     /** Refuses a node id that a running process has, and starts a new incarnation if the object store is a copy. */
     public NodeRegistration(CatalogService catalogs, ObjectStore objectStore, NodeIdentity identity)
             throws IOException {
+        this(catalogs, objectStore, identity, PROBE_TIMEOUT);
+    }
+
+    NodeRegistration(CatalogService catalogs, ObjectStore objectStore, NodeIdentity identity, Duration probeTimeout)
+            throws IOException {
+        this.probeTimeout = probeTimeout;
+        storeName = identity.storeLocation().readName();
         this.catalogs = catalogs;
         this.identity = identity;
         probe = new StoreProbe(objectStore);
@@ -58,7 +76,13 @@ public final class NodeRegistration implements AutoCloseable {
     }
 
     /** Loads the catalog. If only another node can repair it, asks the running nodes to, and waits for that. */
-    public static CatalogService openCatalog(ObjectStore objectStore, Path localFile) throws IOException {
+    public static CatalogService openCatalog(
+            ObjectStore objectStore, Path localFile, int nodeId, StoreLocation location) throws IOException {
+        Catalog known = CatalogService.readLocalCopy(localFile);
+        Catalog stored = new CatalogStore(objectStore).findNewestCatalog();
+        if (known != null && stored != null) {
+            checkIncarnation(known, stored, nodeId, location);
+        }
         for (long remainingCount = PROBE_TIMEOUT.dividedBy(StoreProbe.POLL_INTERVAL); ; remainingCount--) {
             try {
                 return new CatalogService(objectStore, localFile);
@@ -72,12 +96,43 @@ public final class NodeRegistration implements AutoCloseable {
         }
     }
 
+    /** A copy's catalog descends from the original's, but neither cluster's node may replace the other's with it. */
+    private static void checkIncarnation(Catalog known, Catalog stored, int nodeId, StoreLocation location)
+            throws IOException {
+        String knownId = known.identity().incarnationId();
+        String storedId = stored.identity().incarnationId();
+        if (knownId.equals(storedId)) {
+            return;
+        }
+        CatalogStore.checkSameHistory(known, stored);
+        boolean isForeign = known.version() > stored.version()
+                ? stored.identity().storeLocations().contains(location.readName())
+                : !Objects.equals(
+                                known.identity().disks().get(nodeId),
+                                stored.identity().disks().get(nodeId))
+                        && known.identity().disks().containsKey(nodeId);
+        if (isForeign) {
+            throw new LivemirrorException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "data_directory belongs to cluster %s and object_store to cluster %s, and one is a copy of the other; correct object_store"
+                            .formatted(knownId, storedId));
+        }
+    }
+
     /** Adds the node to the catalog. {@code fatalErrorHandler} must stop the process. */
-    public void registerNode(Consumer<Throwable> fatalErrorHandler) {
-        catalogs.update(this::putNode);
+    public void registerNode(Consumer<Throwable> fatalErrorHandler) throws IOException {
+        claimNodeId();
         long intervalMillis = StoreProbe.POLL_INTERVAL.toMillis();
         var _ = executor.scheduleWithFixedDelay(
                 () -> pollStore(fatalErrorHandler), 0, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    void claimNodeId() throws IOException {
+        catalogs.update(this::putNode);
+        StoreLocation.Mount mount = identity.storeLocation().findMount();
+        if (mount != null) {
+            probe.writeMount(nodeId, incarnationId, mount);
+        }
     }
 
     @Override
@@ -87,26 +142,107 @@ public final class NodeRegistration implements AutoCloseable {
 
     private void separateFromOriginal() throws IOException {
         Catalog catalog = catalogs.getCatalog();
-        List<String> locations = catalog.identity().storeLocations();
-        // A node that answers uses this very store, under another name.
-        if (locations.isEmpty()
-                || locations.contains(identity.storeLocation())
-                || probe.isAnyNodeRunning(catalog.nodes().keySet(), PROBE_TIMEOUT)) {
+        String evidence = findEvidenceOfCopy(catalog);
+        if (evidence == null) {
             catalogs.refresh();
             return;
         }
-        LOGGER.warn(
-                "object_store ({}) is a copy of {}, so this cluster is independent of the original one",
-                identity.storeLocation(),
-                locations);
+        // Releases before 0.3.0 record no location, answer no probe and keep no catalog on their disks.
+        if (!catalog.identity().storeLocations().isEmpty()) {
+            String copyId = catalog.identity().incarnationId() + " " + storeName;
+            probe.writeArrival(nodeId, copyId);
+            // A node that answers uses this very store, under another name.
+            if (probe.isAnyNodeRunning(catalog.nodes().keySet(), probeTimeout)
+                    || (hasRegisteredDisk(catalog) && !waitForOtherNodes(catalog, copyId))) {
+                catalogs.refresh();
+                return;
+            }
+        }
+        LOGGER.warn("object_store is a copy, because {}, so this cluster is independent of the original one", evidence);
         catalogs.update(editor -> {
             Catalog current = editor.getCatalog();
-            if (current.identity().incarnationId().equals(catalog.identity().incarnationId())) {
+            if (current.identity().incarnationId().equals(catalog.identity().incarnationId())
+                    && current.identity()
+                            .storeLocations()
+                            .equals(catalog.identity().storeLocations())) {
                 editor.updateIdentity(ClusterIdentity::withNewIncarnation);
                 // Their addresses are those of the original's nodes, to which no sender may be redirected.
                 current.nodes().keySet().forEach(editor::removeNode);
             }
         });
+    }
+
+    private @Nullable String findEvidenceOfCopy(Catalog catalog) throws IOException {
+        List<String> names = catalog.identity().storeLocations();
+        if (names.isEmpty()) {
+            // A new or restored cluster has no nodes either.
+            NodeDefinition registered = catalog.nodes().get(nodeId);
+            NodeDefinition node = identity.node();
+            if (registered == null || !catalog.identity().disks().isEmpty()) {
+                return null;
+            }
+            if (!registered.host().equals(node.host()) || registered.peerPort() != node.peerPort()) {
+                return "node %d of the earlier release ran at %s:%d"
+                        .formatted(nodeId, registered.host(), registered.sqlPort());
+            }
+            return identity.storeLocation().hasCopiedFiles() ? "its files were created after their last change" : null;
+        }
+        if (!names.contains(storeName)) {
+            return "it is %s and not %s".formatted(storeName, names);
+        }
+        StoreLocation.Mount mount = identity.storeLocation().findMount();
+        StoreLocation.Mount previous =
+                probe.findMount(nodeId, catalog.identity().incarnationId());
+        return mount != null
+                        && previous != null
+                        && !mount.device().equals(previous.device())
+                        && !mount.path().equals(previous.path())
+                ? "it was at %s on another device".formatted(previous.path())
+                : null;
+    }
+
+    /**
+     * A copy that was put back may be older than other nodes' catalogs, and a new version would lock those nodes out. So
+     * this waits until the absent nodes are too few to have saved anything alone. Returns false if a node turns out to run.
+     */
+    private boolean waitForOtherNodes(Catalog original, String copyId) throws IOException {
+        for (long roundCount = 0; ; roundCount++) {
+            Set<Integer> absentNodeIds = new TreeSet<>();
+            for (int peerId : catalogs.refresh().nodes().keySet()) {
+                if (!probe.hasArrived(peerId, copyId)) {
+                    absentNodeIds.add(peerId);
+                }
+            }
+            // Read after the arrivals, so that it is as new as the catalog of each node that has arrived.
+            Catalog catalog = catalogs.refresh();
+            if (!catalog.identity().incarnationId().equals(original.identity().incarnationId())) {
+                return false;
+            }
+            if (!formsMajority(absentNodeIds, catalog)) {
+                return true;
+            }
+            if (roundCount % POLLS_PER_CATALOG_CHECK == 0) {
+                LOGGER.warn(
+                        "object_store is a copy, and nodes {} may have a newer catalog. Start them; one that has lost its disk starts with an empty data_directory",
+                        absentNodeIds);
+            }
+            if (probe.isAnyNodeRunning(absentNodeIds, StoreProbe.POLL_INTERVAL.multipliedBy(2))) {
+                return false;
+            }
+        }
+    }
+
+    private static boolean formsMajority(Set<Integer> nodeIds, Catalog catalog) {
+        List<Integer> dataNodeIds = catalog.nodes().values().stream()
+                .filter(node -> !node.gatewayOnly())
+                .map(NodeDefinition::id)
+                .toList();
+        return Stream.concat(
+                        Stream.of(dataNodeIds),
+                        catalog.sources().values().stream()
+                                .map(source -> source.placement().logNodeIds()))
+                .anyMatch(memberIds ->
+                        2 * memberIds.stream().filter(nodeIds::contains).count() > memberIds.size());
     }
 
     private void checkNodeIdIsFree() throws IOException {
@@ -116,12 +252,28 @@ public final class NodeRegistration implements AutoCloseable {
             return;
         }
         boolean isSameAddress = registered.withDraining(false).equals(identity.node());
-        if (probe.isAnyNodeRunning(List.of(nodeId), isSameAddress ? SAME_ADDRESS_PROBE_TIMEOUT : PROBE_TIMEOUT)) {
+        boolean isAnswering =
+                probe.isAnyNodeRunning(List.of(nodeId), isSameAddress ? SAME_ADDRESS_PROBE_TIMEOUT : probeTimeout);
+        if (isAnswering || acceptsConnection(registered)) {
             throw new LivemirrorException(
                     SqlState.OBJECT_IN_USE,
-                    ("object_store belongs to a cluster whose node %d is running at %s:%d. To add a node to it, choose"
+                    ("object_store belongs to a cluster whose node %d is running at %s:%d%s. To add a node to it, choose"
                                     + " another node_id. A second cluster needs its own object_store")
-                            .formatted(nodeId, registered.host(), registered.sqlPort()));
+                            .formatted(
+                                    nodeId,
+                                    registered.host(),
+                                    registered.sqlPort(),
+                                    isAnswering ? "" : ", although it may be paused; stop it to replace it"));
+        }
+    }
+
+    /** The kernel accepts connections for a process that is paused or has lost the object store. */
+    private static boolean acceptsConnection(NodeDefinition node) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(node.host(), node.peerPort()), CONNECT_TIMEOUT_MILLIS);
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 
@@ -139,7 +291,7 @@ public final class NodeRegistration implements AutoCloseable {
                 : new NodeDisk(identity.diskId(), catalog.nextId());
         editor.putNode(identity.node().withDraining(previous != null && previous.wasDrainedByOperator()));
         editor.registerFeatures(nodeId, FeatureRange.SUPPORTED);
-        editor.updateIdentity(current -> current.withDisk(nodeId, disk).withStoreLocation(identity.storeLocation()));
+        editor.updateIdentity(current -> current.withDisk(nodeId, disk).withStoreLocation(storeName));
     }
 
     private void pollStore(Consumer<Throwable> fatalErrorHandler) {

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds running nodes through the object store, which is all that two clusters on one store are sure to share. A starting
@@ -46,6 +47,30 @@ record StoreProbe(ObjectStore objectStore) {
             }
         }
         return false;
+    }
+
+    /** Records that {@code nodeId} has put its catalog, if that is newer, in the copy that {@code copyId} names. */
+    void writeArrival(int nodeId, String copyId) throws IOException {
+        objectStore.put(KEY_PREFIX + "arrival-" + nodeId, MemorySegment.ofArray(copyId.getBytes(UTF_8)));
+    }
+
+    boolean hasArrived(int nodeId, String copyId) throws IOException {
+        return readValue(KEY_PREFIX + "arrival-" + nodeId).equals(copyId);
+    }
+
+    void writeMount(int nodeId, String incarnationId, StoreLocation.Mount mount) throws IOException {
+        String content = String.join("\n", incarnationId, mount.device(), mount.path());
+        if (!readValue(KEY_PREFIX + "mount-" + nodeId).equals(content)) {
+            // Unlike put, these work on a disk that is nearly full.
+            objectStore.delete(KEY_PREFIX + "mount-" + nodeId);
+            objectStore.putIfAbsent(KEY_PREFIX + "mount-" + nodeId, MemorySegment.ofArray(content.getBytes(UTF_8)));
+        }
+    }
+
+    /** Returns where {@code nodeId} last had the store of {@code incarnationId} mounted, or null. */
+    StoreLocation.@Nullable Mount findMount(int nodeId, String incarnationId) throws IOException {
+        String[] lines = readValue(KEY_PREFIX + "mount-" + nodeId).split("\n", 3);
+        return lines.length == 3 && lines[0].equals(incarnationId) ? new StoreLocation.Mount(lines[1], lines[2]) : null;
     }
 
     private List<String> readResponses(Collection<Integer> nodeIds) throws IOException {

@@ -33,8 +33,14 @@ final class Ballot {
         addMembers(memberIds);
     }
 
+    /**
+     * A target that only adds one member to three or more voters does not count, so that a dead newcomer stops no election.
+     * Two of those voters store its admission, and one of them still knows of it if the other has an old disk.
+     */
     void addMembers(List<Integer> memberIds) {
-        unanimityIds.addAll(memberIds);
+        if (voterIds.size() < 3 || memberIds.size() > voterIds.size() + 1 || !memberIds.containsAll(voterIds)) {
+            unanimityIds.addAll(memberIds);
+        }
     }
 
     void addVote(int nodeId, boolean granted, boolean confirmed, boolean blank) {

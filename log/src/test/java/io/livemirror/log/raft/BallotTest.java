@@ -66,4 +66,17 @@ class BallotTest {
         grown.addVote(2, true, false, true);
         assertThat(grown.isWon(true)).isTrue();
     }
+
+    @Test
+    void threeRestartedVotersDoNotWaitForANewcomerUnlessItReplacesOne() {
+        Ballot adding = new Ballot(1, false, THREE_NODES, List.of(1, 2, 3, 4));
+        Ballot replacing = new Ballot(1, false, THREE_NODES, List.of(1, 2, 4));
+        for (int nodeId : THREE_NODES) {
+            adding.addVote(nodeId, true, false, false);
+            replacing.addVote(nodeId, true, false, false);
+        }
+
+        assertThat(adding.isWon(true)).isTrue();
+        assertThat(replacing.isWon(true)).isFalse();
+    }
 }

@@ -47,7 +47,8 @@ final class StoreOptions implements AutoCloseable {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "%s \"%s\" is neither a directory nor s3://BUCKET/PREFIX".formatted(optionName, location));
         } else {
-            stores.add(new DirectoryObjectStore(mustExist ? Path.of(location).toRealPath() : Path.of(location)));
+            stores.add(DirectoryObjectStore.openSharedDirectory(
+                    mustExist ? Path.of(location).toRealPath() : Path.of(location)));
         }
         return stores.getLast();
     }

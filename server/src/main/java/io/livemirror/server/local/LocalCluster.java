@@ -11,12 +11,13 @@ import io.livemirror.server.security.SecurityDirectory;
 import io.livemirror.server.security.SecurityInitializer;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,10 +28,16 @@ public final class LocalCluster {
     /** The contents of {@code cluster.json}. */
     private record StoredOptions(int formatVersion, int nodeCount, int basePort, String memory) {}
 
+    private interface LockedAction {
+        void run() throws IOException;
+    }
+
     static final String SECURITY_DIRECTORY = "security";
 
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER = new ObjectMapper();
+    /** A file lock excludes only other processes. */
+    private static final Object PROCESS_LOCK = new Object();
 
     private final Path directory;
     private final Path optionsFile;
@@ -54,8 +61,20 @@ public final class LocalCluster {
         return new LocalClusterOptions(stored.nodeCount(), stored.basePort(), stored.memory());
     }
 
-    /** Starts each node that is not running, and returns when they accept SQL. */
+    /** Starts each node that is not running, and returns when all accept SQL, also those that another command starts. */
     public List<NodeStatus> start(LocalClusterOptions options) throws IOException {
+        if (Files.isRegularFile(directory)) {
+            throw new IOException(directory + " is a file, not a directory");
+        }
+        checkMemory(
+                options,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+        runLocked(() -> storeOptions(options));
+        startNodes(listNodes());
+        return getStatus();
+    }
+
+    private void storeOptions(LocalClusterOptions options) throws IOException {
         LocalClusterOptions previous = findOptions();
         if (previous != null && options.nodeCount() < previous.nodeCount()) {
             throw createRefusal(
@@ -67,13 +86,6 @@ public final class LocalCluster {
             throw createRefusal(
                     "is running on base port %d; stop it before changing --base-port".formatted(previous.basePort()));
         }
-        if (Files.isRegularFile(directory)) {
-            throw new IOException(directory + " is a file, not a directory");
-        }
-        checkMemory(
-                options,
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
-        Files.createDirectories(directory);
         Path temporaryFile = directory.resolve("cluster.json.tmp");
         Files.write(
                 temporaryFile,
@@ -87,8 +99,6 @@ public final class LocalCluster {
             SecurityInitializer.createFiles(directory.resolve(SECURITY_DIRECTORY), List.of());
         }
         startOptions = options;
-        startNodes(listNodes());
-        return getStatus();
     }
 
     /** Starts one node if it is not running, and returns when it accepts SQL. */
@@ -141,16 +151,19 @@ public final class LocalCluster {
         }
     }
 
-    private static void startNodes(List<LocalNode> nodes) throws IOException {
-        Map<LocalNode, Process> processes = new LinkedHashMap<>();
+    private void startNodes(List<LocalNode> nodes) throws IOException {
+        Map<LocalNode, Process> processes = new HashMap<>();
         try {
+            launchStoppedNodes(nodes, processes);
             for (LocalNode node : nodes) {
-                if (!node.getStatus().running()) {
-                    processes.put(node, node.start());
+                // Another command's process may be stopping, or fail to start.
+                while (!processes.containsKey(node) && !node.waitUntilListening()) {
+                    launchStoppedNodes(List.of(node), processes);
                 }
-            }
-            for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
-                entry.getKey().awaitStarted(entry.getValue());
+                Process process = processes.get(node);
+                if (process != null) {
+                    node.awaitStarted(process);
+                }
             }
         } catch (IOException | RuntimeException e) {
             processes.values().forEach(Process::destroyForcibly);
@@ -158,14 +171,37 @@ public final class LocalCluster {
         }
     }
 
-    private static void stopNodes(List<LocalNode> nodes, boolean forcibly) throws IOException {
-        List<LocalNode> runningNodes = new ArrayList<>();
-        for (LocalNode node : nodes) {
-            if (node.getStatus().running()) {
-                runningNodes.add(node);
-                node.requestStop(forcibly);
+    private void launchStoppedNodes(List<LocalNode> nodes, Map<LocalNode, Process> processes) throws IOException {
+        runLocked(() -> {
+            for (LocalNode node : nodes) {
+                if (!node.getStatus().running()) {
+                    processes.put(node, node.start());
+                }
+            }
+        });
+    }
+
+    /** Excludes other commands from the options and the pid files. */
+    private void runLocked(LockedAction action) throws IOException {
+        Path lockFile = Files.createDirectories(directory.resolve("run")).resolve("lock");
+        synchronized (PROCESS_LOCK) {
+            try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    var _ = channel.lock()) {
+                action.run();
             }
         }
+    }
+
+    private void stopNodes(List<LocalNode> nodes, boolean forcibly) throws IOException {
+        List<LocalNode> runningNodes = new ArrayList<>();
+        runLocked(() -> {
+            for (LocalNode node : nodes) {
+                if (node.getStatus().running()) {
+                    runningNodes.add(node);
+                    node.requestStop(forcibly);
+                }
+            }
+        });
         for (LocalNode node : runningNodes) {
             node.awaitStopped();
         }

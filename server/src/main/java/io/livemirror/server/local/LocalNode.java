@@ -12,6 +12,9 @@ import io.livemirror.server.node.NodeMain;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -29,6 +33,7 @@ import java.util.stream.Stream;
 final class LocalNode {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final int REPORTED_LOG_LINE_COUNT = 10;
@@ -96,7 +101,35 @@ final class LocalNode {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
                 .start();
         Files.writeString(pidFile, process.pid() + "\n");
+        // While setsid or taskset executes the next program, the command line is empty and the node would seem stopped.
+        long startNanos = System.nanoTime();
+        while (process.isAlive()
+                && !(process.info().command().orElse("").endsWith("/java")
+                        && findProcess().isPresent())
+                && System.nanoTime() - startNanos < EXEC_TIMEOUT.toNanos()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        }
         return process;
+    }
+
+    /** Waits for a process that another command has started. Returns false if it ends before it opens its SQL port. */
+    boolean waitUntilListening() throws IOException {
+        long startNanos = System.nanoTime();
+        while (findProcess().isPresent()) {
+            try (Socket socket = new Socket()) {
+                socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), options.getSqlPort(id)), 1000);
+                return true;
+            } catch (IOException e) {
+                if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+                    throw new LivemirrorException(
+                            SqlState.SYSTEM_ERROR,
+                            "node %d is running and does not accept SQL; see %s".formatted(id, logFile),
+                            e);
+                }
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        return false;
     }
 
     void awaitStarted(Process process) throws IOException {

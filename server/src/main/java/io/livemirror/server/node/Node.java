@@ -4,7 +4,6 @@ import io.livemirror.cluster.backup.BackupService;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.connector.ConnectorHost;
@@ -35,7 +34,6 @@ import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.objectstore.ObjectStoreCheck;
 import io.livemirror.objectstore.S3ObjectStore;
-import io.livemirror.objectstore.S3Settings;
 import io.livemirror.pgwire.server.PgwireOptions;
 import io.livemirror.pgwire.server.PgwireServer;
 import io.livemirror.protocol.transport.PeerSettings;
@@ -57,8 +55,6 @@ import io.livemirror.system.NodeResources;
 import io.livemirror.system.SqlEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -125,12 +121,13 @@ final class Node {
         LOGGER.info("Node {} is starting", config.node().id());
         DataDirectory directory = addService(new DataDirectory(config.dataDirectory()));
         ObjectStore objectStore = openObjectStore(directory);
-        CatalogService catalogs = NodeRegistration.openCatalog(objectStore, directory.getCatalogFile());
+        ConfiguredStoreLocation location = new ConfiguredStoreLocation(config);
+        CatalogService catalogs = NodeRegistration.openCatalog(
+                objectStore, directory.getCatalogFile(), config.node().id(), location);
         NodeRegistration registration = addService(new NodeRegistration(
                 catalogs,
                 objectStore,
-                new NodeIdentity(
-                        config.node(), directory.assignDiskId(), directory.hasLog(), describeStoreLocation())));
+                new NodeIdentity(config.node(), directory.assignDiskId(), directory.hasLog(), location)));
         directory.checkOwner(catalogs.getCatalog().clusterId(), config.node().id());
         UrlCipher cipher = new UrlCipher(objectStore, () -> SecurityDirectory.readSecrets(security));
         cipher.encryptStoredUrls(catalogs);
@@ -214,16 +211,6 @@ final class Node {
                 : new S3ObjectStore(config.s3(), directory.resolve("object-cache"), diskSpace);
         ObjectStoreCheck.checkPutIfAbsent(objectStore);
         return objectStore;
-    }
-
-    /** An inode number stays the same when a directory is renamed or mounted elsewhere, and differs in a copy. */
-    private String describeStoreLocation() throws IOException {
-        S3Settings s3 = config.s3();
-        if (s3 != null) {
-            return s3.endpoint() == null ? s3.toString() : s3 + " at " + s3.endpoint();
-        }
-        Path marker = Objects.requireNonNull(config.objectDirectory()).resolve(CatalogStore.OWNER_PREFIX);
-        return "directory with inode " + Files.getAttribute(marker, "unix:ino");
     }
 
     private Transport startTransport(CatalogService catalogs) throws IOException {

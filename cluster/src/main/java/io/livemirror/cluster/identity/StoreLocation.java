@@ -1,0 +1,20 @@
+package io.livemirror.cluster.identity;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Tells an object store from its copies. The methods read the store, which must have a catalog. */
+public interface StoreLocation {
+    /** Returns a name that all nodes share, and that differs in a copy of the files. */
+    String readName() throws IOException;
+
+    /** Returns where this node has mounted a directory store, or null for another kind. */
+    @Nullable
+    Mount findMount() throws IOException;
+
+    /** Returns whether the times of the store's files show that they are copies. */
+    boolean hasCopiedFiles() throws IOException;
+
+    /** A move changes only the path, and a reboot at most the device. A block-level clone beside its original changes both. */
+    record Mount(String device, String path) {}
+}

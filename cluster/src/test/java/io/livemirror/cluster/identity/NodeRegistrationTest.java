@@ -1,0 +1,139 @@
+package io.livemirror.cluster.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.objectstore.MemoryObjectStore;
+import io.livemirror.objectstore.ObjectStore;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Starts of nodes on an object store, its copies and its clones. No node keeps running. */
+class NodeRegistrationTest {
+    private record TestLocation(String readName, Mount findMount, boolean hasCopiedFiles) implements StoreLocation {}
+
+    private static final StoreLocation.Mount MOUNT = new StoreLocation.Mount("1", "/original");
+    private static final TestLocation ORIGINAL = new TestLocation("original", MOUNT, false);
+    private static final TestLocation COPY = new TestLocation("copy", MOUNT, false);
+
+    private final MemoryObjectStore store = new MemoryObjectStore();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void staleNodeOnACopyWaitsForTheNewerCatalog() throws Exception {
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            startNode(store, ORIGINAL, createNode(nodeId), "disk");
+        }
+        startNode(store, ORIGINAL, createNode(1), "disk");
+        MemoryObjectStore copy = copyStore();
+        startNode(store, ORIGINAL, createNode(2), "disk").update(editor -> editor.addSchema("later"));
+
+        FutureTask<CatalogService> staleStart = new FutureTask<>(() -> startNode(copy, COPY, createNode(1), "disk"));
+        Thread.ofPlatform().daemon().start(staleStart);
+        Set<String> requests = new HashSet<>();
+        // A second request shows that the first probe has timed out.
+        while (requests.size() < 2 && !staleStart.isDone()) {
+            requests.add(new StoreProbe(copy).readRequest());
+            requests.remove("");
+            Thread.sleep(10);
+        }
+        startNode(copy, COPY, createNode(2), "disk");
+
+        assertThat(staleStart.get().refresh().schemaNames()).contains("later");
+        assertThat(isCopy(startNode(copy, COPY, createNode(3), "disk"))).isTrue();
+    }
+
+    @Test
+    void nodesOfAClusterAndOfItsCopyRefuseEachOthersStore() throws IOException {
+        startNode(store, ORIGINAL, createNode(1), "disk");
+        MemoryObjectStore copy = copyStore();
+        startNode(copy, COPY, createNode(1), "staging").update(editor -> editor.addSchema("staging"));
+
+        assertThatThrownBy(() -> startNode(store, ORIGINAL, createNode(1), "staging"))
+                .hasMessageContaining("correct object_store");
+        assertThatThrownBy(() -> startNode(copy, COPY, createNode(1), "disk"))
+                .hasMessageContaining("correct object_store");
+        assertThat(startNode(store, ORIGINAL, createNode(1), "disk").refresh().schemaNames())
+                .containsExactly("public");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, /moved, false", "2, /original, false", "2, /clone, true"})
+    void storeOnAnotherDeviceAndPathIsAClone(String device, String path, boolean isExpectedCopy) throws IOException {
+        startNode(store, ORIGINAL, createNode(1), "disk");
+        TestLocation location = new TestLocation("original", new StoreLocation.Mount(device, path), false);
+
+        assertThat(isCopy(startNode(store, location, createNode(1), "disk"))).isEqualTo(isExpectedCopy);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false, false", "1, false, true", "0, true, true"})
+    void storeOfAnEarlierReleaseIsACopyIfItsAddressOrFilesShowThat(
+            int peerPort, boolean hasCopiedFiles, boolean isExpectedCopy) throws IOException {
+        new CatalogService(store).update(editor -> editor.putNode(createNode(1, peerPort)));
+        TestLocation location = new TestLocation("original", MOUNT, hasCopiedFiles);
+
+        assertThat(isCopy(startNode(store, location, createNode(1), "disk"))).isEqualTo(isExpectedCopy);
+    }
+
+    @Test
+    void idOfASilentNodeIsFreeOnlyOnceItsPortIsClosed() throws IOException {
+        try (ServerSocket pausedNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            startNode(store, ORIGINAL, createNode(1, pausedNode.getLocalPort()), "disk");
+
+            assertThatThrownBy(() -> startNode(store, ORIGINAL, createNode(1), "empty"))
+                    .hasMessageContaining("may be paused");
+        }
+        startNode(store, ORIGINAL, createNode(2), "disk");
+
+        CatalogService replacement = startNode(store, ORIGINAL, createNode(2, 1), "empty");
+        assertThat(replacement.getCatalog().identity().disks().get(2).id()).isEqualTo("empty");
+    }
+
+    private CatalogService startNode(ObjectStore objects, StoreLocation location, NodeDefinition node, String diskId)
+            throws IOException {
+        CatalogService catalogs =
+                NodeRegistration.openCatalog(objects, directory.resolve(diskId + node.id()), node.id(), location);
+        try (NodeRegistration registration = new NodeRegistration(
+                catalogs, objects, new NodeIdentity(node, diskId, true, location), StoreProbe.POLL_INTERVAL)) {
+            registration.claimNodeId();
+        }
+        return catalogs;
+    }
+
+    private static boolean isCopy(CatalogService catalogs) {
+        Catalog catalog = catalogs.getCatalog();
+        return !catalog.identity().incarnationId().equals(catalog.clusterId());
+    }
+
+    private MemoryObjectStore copyStore() throws IOException {
+        MemoryObjectStore copy = new MemoryObjectStore();
+        for (String key : store.list("")) {
+            copy.put(key, MemorySegment.ofArray(store.get(key)));
+        }
+        return copy;
+    }
+
+    private static NodeDefinition createNode(int nodeId) {
+        return createNode(nodeId, 0);
+    }
+
+    private static NodeDefinition createNode(int nodeId, int peerPort) {
+        return new NodeDefinition(nodeId, "127.0.0.1", 0, 0, 0, peerPort, "a", false);
+    }
+}

@@ -1,0 +1,23 @@
+# A15: an upgraded copy and a block-level clone took the original's replication slot
+
+**Found by** an independent test of the operator's tools: `tools/repro/operator/upgraded_copy_takes_the_original_slot.py` and
+`tools/repro/operator/block_clone_takes_the_original_slot.py`.
+
+**How it showed.** The copy followed the original's slot, and the original then needed a reload.
+
+**Cause.** A copy was recognized only by an inode number. Releases before 0.3.0 recorded none, and a clone keeps it.
+
+**Fix.** A store of an earlier release counts as a copy if the node's address has changed, or if its newest catalog file was
+created after its last modification. Each node also records the device and the path of a directory store. A move changes only
+the path and a reboot at most the device, so a change of both counts as a clone.
+
+A clone on another machine that has the same path remains undetected, as does a 0.2.0 store that was copied without its file
+times and runs at the same address.
+
+**Rejected.** The machine's id, its host name or the device alone change whenever a container is rescheduled, and each false
+alarm costs a reload of every PostgreSQL source.
+
+**Test.** `NodeRegistrationTest.storeOnAnotherDeviceAndPathIsAClone` and
+`storeOfAnEarlierReleaseIsACopyIfItsAddressOrFilesShowThat`.
+
+**Cost.** An upgrade from 0.2.0 that also moves the nodes pauses PostgreSQL sources until `RESUME`.

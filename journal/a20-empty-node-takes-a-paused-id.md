@@ -1,0 +1,18 @@
+# A20: an empty node took the id of a paused one
+
+**Found by** an independent test of the operator's tools: `tools/repro/operator/empty_node_takes_the_id_of_a_paused_node.py`.
+
+**How it showed.** A second cluster started on the store while the original's only node was paused. The original stopped when
+it resumed.
+
+**Cause.** Silence in the store's probe was taken for death.
+
+**Fix.** Before it takes over an id, a node connects to the registered peer port. The kernel accepts that for a paused
+process, and for one that has lost the store, and the new node then refuses to start. A machine that is frozen or cut off as
+a whole still looks dead.
+
+**Rejected.** Refusing whenever the old address is unreachable would forbid replacing a dead machine under its id.
+
+**Test.** `NodeRegistrationTest.idOfASilentNodeIsFreeOnlyOnceItsPortIsClosed`.
+
+**Cost.** Up to 2 s more for a replacement's start.
