@@ -186,10 +186,13 @@ public final class CatalogStore {
         Catalog older = known.version() <= stored.version() ? known : stored;
         Catalog newer = known.version() <= stored.version() ? stored : known;
         String ancestorId = newer.identity().findVersionId(newer.version() - older.version());
+        // A release before 0.3.0 recorded no id, and the next version of its copy has another incarnation.
+        boolean isSameCluster = older.identity().findVersionId(0) == null
+                ? older.clusterId().equals(newer.clusterId())
+                : older.identity().incarnationId().equals(newer.identity().incarnationId());
         boolean isDerived = ancestorId != null
                 ? ancestorId.equals(older.identity().findVersionId(0))
-                : older.identity().incarnationId().equals(newer.identity().incarnationId())
-                        && older.nextId() <= newer.nextId();
+                : isSameCluster && older.nextId() <= newer.nextId();
         if (!isDerived) {
             throw new LivemirrorException(
                     SqlState.CONFIG_FILE_ERROR,
