@@ -35,6 +35,7 @@ public final class EpochSender {
     private StreamMessage.@Nullable Refused refusal;
     private long refusedBatchCount;
     private int refusalPollCount;
+    private boolean isRefusedByMajority;
     private int unansweredPollCount;
     private long generation;
     private long attemptNumber = 1;
@@ -215,7 +216,10 @@ public final class EpochSender {
         listener.onOpened(opened);
         listener.onSaved(opened.sequence(), opened.watermarkMicros());
         // Only now is a refusal final: the closed epoch could have kept the batch from a member that accepted it.
-        if (lastRefusal != null && !lastRefusal.isTemporary() && refusedBatchCount == opened.batchCount() + 1) {
+        if (lastRefusal != null
+                && isRefusedByMajority
+                && !lastRefusal.isTemporary()
+                && refusedBatchCount == opened.batchCount() + 1) {
             reportFailure(lastRefusal.failure());
         }
     }
@@ -249,8 +253,13 @@ public final class EpochSender {
             refusedBatchCount = current.countBatches(refused.number());
             refusalPollCount = 0;
             refusingIds.clear();
+            isRefusedByMajority = false;
         }
-        if (refused.number() == refusal.number() && refusingIds.add(nodeId) && current.blocksMajority(refusingIds)) {
+        if (refused.number() == refusal.number() && refusingIds.add(nodeId)) {
+            refusal = refusal.isTemporary() ? refused : refusal;
+            isRefusedByMajority = current.blocksMajority(refusingIds);
+        }
+        if (isRefusedByMajority) {
             leaveEpoch();
         }
     }

@@ -100,7 +100,12 @@ final class BatchAppender {
     private boolean checkBatch(IncomingBatch batch, ValidBatch valid, Catalog catalog) {
         SourceState state = tail.getState();
         batch.error = BatchSequencer.findError(
-                state, valid.header(), environment.clock().getWallMicros());
+                state, valid.header(), environment.clock().getClusterWallMicros());
+        // Delayed reports make the other clocks look slow, so they alone cannot end a sender.
+        batch.isErrorTemporary = batch.error != null
+                && BatchSequencer.findError(
+                                state, valid.header(), environment.clock().getWallMicros())
+                        == null;
         loggedCatalog = catalog.definitionVersion() <= state.catalogVersion() ? catalog : loggedCatalog;
         if (batch.error != null
                 || valid.header().getLastSequence() <= state.progress().sequence()) {

@@ -6,6 +6,7 @@ import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SteadyClock;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -212,8 +213,28 @@ public final class WatermarkTable implements ClusterWatermarks {
         });
     }
 
-    /** Forgets the replicas of the nodes that have sent no recent report. */
+    /** Tells the clock what the peers' clocks read. One that has become unreachable counts with its last report. */
+    private void publishWallOffsets() {
+        clock.setPeerWallOffsets(computeLocked(() -> {
+            long[] offsets = peers.values().stream()
+                    .filter(peer -> peer.report != null)
+                    .mapToLong(peer -> peer.wallOffsetMicros)
+                    .sorted()
+                    .toArray();
+            // A node that has never reported counts as the earliest peer, so that it cannot side with this node's
+            // clock.
+            return offsets.length == 0
+                    ? offsets
+                    : LongStream.concat(
+                                    LongStream.generate(() -> offsets[0]).limit(peers.size() - offsets.length),
+                                    Arrays.stream(offsets))
+                            .toArray();
+        }));
+    }
+
+    /** Forgets the replicas of the nodes that have sent no recent report, and updates the cluster's clock. */
     void expireSilentPeers() {
+        publishWallOffsets();
         long nowMicros = clock.getMicros();
         runLocked(() -> peers.forEach((nodeId, peer) -> {
             if (peer.isReachable() && nowMicros - peer.receiptMicros > SILENCE_MICROS) {
