@@ -1,5 +1,7 @@
 package io.livemirror.core.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.livemirror.core.type.ValueOrder;
 import java.util.List;
 
 /**
@@ -8,14 +10,41 @@ import java.util.List;
  * @param id is never reused
  * @param version starts at 1 and increases with each ALTER TABLE
  * @param keyColumnIds the columns of the primary key, in key order
+ * @param comparesKeysByValue whether key columns that are stored as text are compared as SQL compares them, and not by
+ *     their bytes. Only a source's log sets it, so that all replicas change at the same entry.
  */
 public record TableSchema(
-        int id, int version, String schemaName, String name, List<ColumnSchema> columns, List<Integer> keyColumnIds) {
+        int id,
+        int version,
+        String schemaName,
+        String name,
+        List<ColumnSchema> columns,
+        List<Integer> keyColumnIds,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean comparesKeysByValue) {
     public static final String DEFAULT_SCHEMA_NAME = "public";
 
     public TableSchema {
         columns = List.copyOf(columns);
         keyColumnIds = List.copyOf(keyColumnIds);
+    }
+
+    public TableSchema(
+            int id,
+            int version,
+            String schemaName,
+            String name,
+            List<ColumnSchema> columns,
+            List<Integer> keyColumnIds) {
+        this(id, version, schemaName, name, columns, keyColumnIds, false);
+    }
+
+    /** Returns this definition with {@link #comparesKeysByValue}, unless equal keys always have equal stored forms. */
+    public TableSchema withKeysComparedByValue() {
+        return keyColumnIds.stream()
+                        .anyMatch(columnId -> ValueOrder.hasDistinctEqualTexts(
+                                columns.get(findColumnIndex(columnId)).type()))
+                ? new TableSchema(id, version, schemaName, name, columns, keyColumnIds, true)
+                : this;
     }
 
     /** Returns the index of the column with {@code columnId}, or -1. */

@@ -46,6 +46,15 @@ public final class ValueOrder {
                 : type.getStoredType();
     }
 
+    /** Returns whether {@code type} is stored as text, and equal values can have different output texts. */
+    public static boolean hasDistinctEqualTexts(DataType type) {
+        return switch (type.getScalarKind()) {
+            case CITEXT -> true;
+            case NUMERIC, REAL, DOUBLE, INTERVAL, JSONB, CHAR -> type.kind() == TypeKind.ARRAY;
+            default -> false;
+        };
+    }
+
     private static @Nullable String findIcuLocale(DataType type) {
         return type.details() instanceof Collation collation ? collation.icuLocale() : null;
     }

@@ -5,16 +5,12 @@ import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.file.SequentialReader;
 import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.index.IndexRun;
-import io.livemirror.storage.index.RecentKeyTable;
-import io.livemirror.storage.maintenance.IndexPlanner;
-import io.livemirror.storage.maintenance.IndexRunTask;
-import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.maintenance.IndexLoader;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowGroup;
-import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
@@ -59,7 +55,7 @@ final class CheckpointRestorer {
             return;
         }
         for (TableStore table : tables.getTables()) {
-            restoreUnlessCorrupt(table, () -> indexUncoveredRows(table));
+            restoreUnlessCorrupt(table, () -> IndexLoader.indexUncoveredRows(context, table));
         }
     }
 
@@ -125,30 +121,6 @@ final class CheckpointRestorer {
             try (var _ = opened.getKey();
                     SequentialReader payload = new SequentialReader(opened.getValue())) {
                 reader.applyObject(payload);
-            }
-        }
-    }
-
-    private void indexUncoveredRows(TableStore table) throws IOException {
-        // A checkpoint taken during a bulk load can have more uncovered keys than memory should hold.
-        int maxRowCount = IndexPlanner.computeMinRowCount(
-                2 * context.configuration().indexRunRowCount(), context.budget().getIndexPressure());
-        for (long endRowId = IndexPlanner.planBuild(table.getVersion(), maxRowCount);
-                endRowId != IndexPlanner.NO_BUILD;
-                endRowId = IndexPlanner.planBuild(table.getVersion(), maxRowCount)) {
-            IndexRunTask.createBuild(context, table, endRowId, IndexRunTask.Destination.LOCAL)
-                    .runInline();
-        }
-        long firstRowId = Math.max(
-                table.getVersion().coveredEndRowId(), table.getCurrentEpoch().floorRowId());
-        PairArray entries = new PairArray(1024);
-        for (RowGroup group : table.getVersion().groups().findOverlapping(firstRowId, Long.MAX_VALUE)) {
-            entries.clear();
-            try (RowSelection liveRows = group.selectUndeletedRows(Long.MAX_VALUE, firstRowId)) {
-                table.getVersion().keyCoder().collectEntries(liveRows, entries);
-            }
-            for (int index = 0; index < entries.getSize(); index++) {
-                table.getRecentKeys().putEntry(entries.getKey(index), entries.getValue(index), RecentKeyTable.NO_ROW);
             }
         }
     }

@@ -27,7 +27,8 @@ record ListedTable(
         List<RangeObject> removed = RowGroupList.subtractElements(previous.runs, runs);
         removed.addAll(listObjects(difference.removed()));
         Listing.Entry entry = createEntry(
-                schema.version() != previous.schema.version(),
+                schema.version() != previous.schema.version()
+                        || schema.comparesKeysByValue() != previous.schema.comparesKeysByValue(),
                 difference.added(),
                 RowGroupList.subtractElements(runs, previous.runs),
                 removed);

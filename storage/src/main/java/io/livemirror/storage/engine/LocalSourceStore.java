@@ -13,7 +13,9 @@ import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.checkpoint.CheckpointCoordinator;
+import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.maintenance.Announcement;
+import io.livemirror.storage.maintenance.IndexLoader;
 import io.livemirror.storage.maintenance.JobRunner;
 import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
@@ -28,6 +30,7 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -81,7 +84,23 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public void defineTable(TableSchema schema) {
-        tables.defineTable(schema);
+        TableStore table = tables.findTable(schema.id());
+        KeyCoder previousCoder = table == null ? null : table.getVersion().keyCoder();
+        TableStore defined = tables.defineTable(schema);
+        if (previousCoder != null
+                && !previousCoder.hasSameFormat(defined.getVersion().keyCoder())) {
+            rebuildIndex(defined);
+        }
+    }
+
+    private void rebuildIndex(TableStore table) {
+        try {
+            IndexLoader.indexUncoveredRows(context, table);
+        } catch (UnreadableFileException e) {
+            table.markUnreadableOrThrow(e);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot rebuild the index of tableId=" + table.getId(), e);
+        }
     }
 
     @Override

@@ -225,6 +225,10 @@ public final class IndexRun implements AutoCloseable {
         return endRowId;
     }
 
+    long getMinCode() {
+        return minCode;
+    }
+
     public long getEntryCount() {
         return entryCount;
     }

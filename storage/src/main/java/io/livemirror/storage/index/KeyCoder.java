@@ -6,7 +6,9 @@ import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -25,15 +27,25 @@ import java.util.List;
  * <p>A key of one fixed-width column is its own code. Several such columns are packed into 62 bits if their values fit
  * one of three layouts, which the top two bits name. Those codes are <em>exact</em>: equal codes mean equal keys, and
  * ascending keys get ascending codes. Any other key is hashed, and a match must be confirmed against the stored row.
+ *
+ * <p>A hashed code also names its <em>format</em>: 0, or a hash of the types of the columns that are compared by value. A run
+ * therefore shows which coder can read it.
  */
 public final class KeyCoder {
     private static final int PACKED_BITS = 62;
     private static final long HASHED_TAG = 3;
+    private static final int FORMAT_SHIFT = 48;
+    private static final int FORMAT_MASK = (1 << (PACKED_BITS - FORMAT_SHIFT)) - 1;
     private static final int MAX_PACKED_COLUMN_COUNT = 6;
     private static final int GATHER_ROW_COUNT = 2048;
 
     private final List<ColumnSchema> columns;
     private final int[] columnIndexes;
+    /** For each key column, the type whose equality applies. */
+    private final DataType[] equalityTypes;
+
+    private final int format;
+    private final boolean hasOnlyLongs;
     private final boolean isSingleLong;
     /** For each layout, the bits of each column. */
     private final int[][] layouts;
@@ -44,8 +56,20 @@ public final class KeyCoder {
     public KeyCoder(TableSchema schema, int hashBits) {
         columnIndexes = schema.findKeyColumnIndexes();
         columns = Arrays.stream(columnIndexes).mapToObj(schema.columns()::get).toList();
-        boolean hasOnlyLongs =
-                columns.stream().allMatch(column -> column.type().getPhysicalType() == PhysicalType.LONG);
+        equalityTypes = new DataType[columns.size()];
+        int typeHash = 0;
+        for (int index = 0; index < equalityTypes.length; index++) {
+            DataType type = columns.get(index).type();
+            equalityTypes[index] = type.getStoredType();
+            if (schema.comparesKeysByValue() && ValueOrder.hasDistinctEqualTexts(type)) {
+                equalityTypes[index] = ValueOrder.getEqualityType(type);
+                long typeId = 2L * type.getScalarKind().getOid() + (type.kind() == TypeKind.ARRAY ? 1 : 0);
+                typeHash =
+                        1 + Math.floorMod(CodeHashes.computeHash(typeId << 32 | index << 16 | typeHash), FORMAT_MASK);
+            }
+        }
+        format = typeHash;
+        hasOnlyLongs = columns.stream().allMatch(column -> column.type().getPhysicalType() == PhysicalType.LONG);
         isSingleLong = hasOnlyLongs && columns.size() == 1;
         layouts = hasOnlyLongs && columns.size() > 1 && columns.size() <= MAX_PACKED_COLUMN_COUNT
                 ? createLayouts(columns.size())
@@ -67,6 +91,21 @@ public final class KeyCoder {
 
     public List<ColumnSchema> getColumns() {
         return columns;
+    }
+
+    /** Returns whether rows that were stored under another comparison can have equal keys. */
+    public boolean mayFindDuplicates() {
+        return format != 0;
+    }
+
+    /** Returns whether {@code other}, a coder of the same table, gives every key the same code. */
+    public boolean hasSameFormat(KeyCoder other) {
+        return format == other.format;
+    }
+
+    /** Returns whether the entries of {@code run} have this coder's format. */
+    public boolean canReadRun(IndexRun run) {
+        return hasOnlyLongs || run.getEntryCount() == 0 || (run.getMinCode() >>> FORMAT_SHIFT & FORMAT_MASK) == format;
     }
 
     public boolean isExact(long code) {
@@ -96,8 +135,7 @@ public final class KeyCoder {
     public ColumnVector[] normalizeKeys(ColumnVector[] keyColumns, int rowCount) {
         ColumnVector[] normalized = new ColumnVector[keyColumns.length];
         for (int index = 0; index < normalized.length; index++) {
-            ColumnVector vector =
-                    ValueOrder.toKeyVector(columns.get(index).type().getStoredType(), keyColumns[index], rowCount);
+            ColumnVector vector = ValueOrder.toKeyVector(equalityTypes[index], keyColumns[index], rowCount);
             normalized[index] = vector instanceof LongVector ? vector : Vectors.toBytes(vector, rowCount);
         }
         return normalized;
@@ -153,7 +191,7 @@ public final class KeyCoder {
                     : ((LongVector) key).values()[rowIndex];
             hash = CodeHashes.computeHash(hash + value);
         }
-        return HASHED_TAG << PACKED_BITS | (hash & hashMask);
+        return HASHED_TAG << PACKED_BITS | (long) format << FORMAT_SHIFT | (hash & hashMask);
     }
 
     /** Adds the code and the row id of each selected row to {@code target}. */

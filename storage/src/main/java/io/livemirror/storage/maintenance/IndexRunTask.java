@@ -29,6 +29,7 @@ public final class IndexRunTask implements Task {
             new Semaphore(Math.clamp(HeapShare.INDEX_SORTS.getBytes() / HEAP_BYTES_PER_SORT, 1, 3));
 
     private final TableStore table;
+    private final KeyCoder coder;
     private final RunSupplier supplier;
     private final @Nullable UploaderRole announcer;
     private @Nullable IndexRun run;
@@ -50,6 +51,7 @@ public final class IndexRunTask implements Task {
 
     private IndexRunTask(TableStore table, RunSupplier supplier, @Nullable UploaderRole announcer) {
         this.table = table;
+        coder = table.getVersion().keyCoder();
         this.supplier = supplier;
         this.announcer = announcer;
     }
@@ -150,7 +152,8 @@ public final class IndexRunTask implements Task {
 
     @Override
     public void install() {
-        if (run != null && !table.isClosed()) {
+        KeyCoder currentCoder = table.getVersion().keyCoder();
+        if (run != null && !table.isClosed() && currentCoder.hasSameFormat(coder) && currentCoder.canReadRun(run)) {
             table.addRun(run);
             if (announcer != null) {
                 announcer.recordUpload(table.getId(), run.getObjects().getFirst());

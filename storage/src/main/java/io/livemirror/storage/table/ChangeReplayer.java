@@ -6,6 +6,7 @@ import io.livemirror.protocol.change.Operation;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowReader;
 import io.livemirror.storage.rowgroup.ValueGatherer;
@@ -304,7 +305,20 @@ final class ChangeReplayer {
             }
             table.getTracker()
                     .deleteRow(group, locator.getRowIndex(probeIndex), locator.getRowId(probeIndex), timestamp);
+            if (locator.getDuplicates().getSize() > 0) {
+                deleteDuplicates(probeIndex, timestamp);
+            }
             return locator.getRowId(probeIndex);
+        }
+
+        private void deleteDuplicates(int probeIndex, long timestamp) {
+            PairArray duplicates = locator.getDuplicates();
+            for (int index = 0; index < duplicates.getSize(); index++) {
+                long rowId = duplicates.getValue(index);
+                if (duplicates.getKey(index) == probeIndex && table.deleteIfLive(rowId, timestamp)) {
+                    recentKeys.removeEntry(codes[probeIndex], rowId);
+                }
+            }
         }
 
         private @Nullable RowGroup locateCurrentRow(int probeIndex) {

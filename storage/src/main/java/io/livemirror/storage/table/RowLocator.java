@@ -32,6 +32,8 @@ final class RowLocator {
     private final int[] missedProbeIndexes;
     /** The probes whose codes have too many versions in the runs to be listed. */
     private final BitSet hotProbeIndexes = new BitSet();
+    /** (Probe index, row id) pairs of the older live rows of keys that were stored under another comparison. */
+    private final PairArray duplicates = new PairArray(1);
 
     private final @Nullable RowGroup[] groups;
     private final int[] rowIndexes;
@@ -76,10 +78,15 @@ final class RowLocator {
         rowIds[probeIndex] = rowId;
     }
 
+    PairArray getDuplicates() {
+        return duplicates;
+    }
+
     void locateRows(TableStore table, KeyProbes probes) {
         TableVersion version = table.getVersion();
         int probeCount = probes.getProbeCount();
         Arrays.fill(groups, 0, probeCount, null);
+        duplicates.clear();
         int missedCount = collectRecentCandidates(table.getRecentKeys(), probes);
         PrefetchedRows prefetched = table.getPrefetchedRows();
         if (prefetched != null) {
@@ -161,11 +168,13 @@ final class RowLocator {
         return remainingCount;
     }
 
-    /** Searches the runs for the keys whose matches in the hash table all belonged to other keys. */
+    /** Searches the runs for the keys whose matches in the hash table all belonged to other keys, or can have duplicates. */
     private void locateCollidingKeys(TableStore table, KeyProbes probes) {
+        boolean mayFindDuplicates = table.getVersion().keyCoder().mayFindDuplicates();
         int missedCount = 0;
         for (int probeIndex = 0; probeIndex < probes.getProbeCount(); probeIndex++) {
-            if (groups[probeIndex] == null && recentRowIds[probeIndex] != RecentKeyTable.NO_ROW) {
+            if ((groups[probeIndex] == null || mayFindDuplicates)
+                    && recentRowIds[probeIndex] != RecentKeyTable.NO_ROW) {
                 missedProbeIndexes[missedCount++] = probeIndex;
             }
         }
@@ -174,7 +183,7 @@ final class RowLocator {
         resolveCandidates(table.getVersion(), probes);
     }
 
-    /** Keeps the candidates that are live and have the full key. A key has at most one. Returns whether it has read stored keys. */
+    /** Keeps the candidates that are live and have the full key. A key's location is its newest. Returns whether it has read stored keys. */
     private boolean resolveCandidates(TableVersion version, KeyProbes probes) {
         int count =
                 findCandidateGroups(version.groups(), version.epochs().getLast().floorRowId());
@@ -208,7 +217,14 @@ final class RowLocator {
         for (int index = 0; index < count; index++) {
             int probeIndex = candidateProbeIndexes[index];
             if (probes.matchesStoredKey(probeIndex, storedKeys, index)) {
-                setLocation(probeIndex, candidateGroups[index], candidateRowIndexes[index], candidateRowIds[index]);
+                long rowId = candidateRowIds[index];
+                boolean isFirst = groups[probeIndex] == null;
+                if (!isFirst && rowId != rowIds[probeIndex]) {
+                    duplicates.addPair(probeIndex, Math.min(rowId, rowIds[probeIndex]));
+                }
+                if (isFirst || rowId > rowIds[probeIndex]) {
+                    setLocation(probeIndex, candidateGroups[index], candidateRowIndexes[index], rowId);
+                }
             }
         }
     }

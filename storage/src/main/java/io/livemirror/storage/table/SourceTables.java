@@ -89,7 +89,10 @@ public final class SourceTables {
             markChanged(table);
             tablesById.put(schema.id(), table);
             tables = List.copyOf(tablesById.values());
-        } else if (schema.version() > table.getSchema().version()) {
+        } else if (schema.version() > table.getSchema().version()
+                || (schema.version() == table.getSchema().version()
+                        && schema.comparesKeysByValue()
+                        && !table.getSchema().comparesKeysByValue())) {
             if (losesStoredValues(table.getSchema(), schema)) {
                 retainDefinitions(table);
             }

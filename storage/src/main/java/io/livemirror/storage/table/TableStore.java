@@ -191,11 +191,20 @@ public final class TableStore {
         return wasChanged;
     }
 
-    /** Stored rows keep their schema, and are converted when they are read. Key columns keep their representation. */
+    /**
+     * Stored rows keep their schema, and are converted when they are read. Key columns keep their representation. If their
+     * codes change, the index is emptied, and the caller must fill it before the next change.
+     */
     void alterSchema(TableSchema newSchema) {
         sealBuffer();
         schema = newSchema;
         KeyCoder coder = new KeyCoder(newSchema, context.configuration().keyHashBits());
+        if (!coder.hasSameFormat(version.keyCoder())) {
+            incompleteRuns.discardRuns(_ -> true);
+            recentKeys.close();
+            deadVersions.clearEntries();
+            replaceRuns(List.of(), version.epochs());
+        }
         publishVersion(new TableVersion(
                 version.groups(),
                 version.runs(),
@@ -365,12 +374,19 @@ public final class TableStore {
 
     private void deleteRowsFrom(long firstRowId, long timestamp) {
         for (long rowId = firstRowId; rowId < getNextRowId(); rowId++) {
-            RowGroup group = version.groups().findGroup(rowId);
-            int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
-            if (group != null && rowIndex >= 0 && group.isLive(rowIndex)) {
-                tracker.deleteRow(group, rowIndex, rowId, timestamp);
-            }
+            deleteIfLive(rowId, timestamp);
         }
+    }
+
+    /** Returns whether the row was live. */
+    boolean deleteIfLive(long rowId, long timestamp) {
+        RowGroup group = version.groups().findGroup(rowId);
+        int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
+        if (group == null || rowIndex < 0 || !group.isLive(rowIndex)) {
+            return false;
+        }
+        tracker.deleteRow(group, rowIndex, rowId, timestamp);
+        return true;
     }
 
     /** Returns whether a read has found the file of {@code group} corrupt or missing. */

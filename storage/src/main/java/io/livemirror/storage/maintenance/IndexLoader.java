@@ -1,0 +1,39 @@
+package io.livemirror.storage.maintenance;
+
+import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.RowSelection;
+import io.livemirror.storage.table.SourceContext;
+import io.livemirror.storage.table.TableStore;
+import java.io.IOException;
+
+/** Indexes the rows that no run covers, after a restore or a change of the key codes. It blocks the store's only thread. */
+public final class IndexLoader {
+    private IndexLoader() {}
+
+    /** The table's hash table must be empty, and its write buffers sealed. */
+    public static void indexUncoveredRows(SourceContext context, TableStore table) throws IOException {
+        // A checkpoint taken during a bulk load can have more uncovered keys than memory should hold.
+        int maxRowCount = IndexPlanner.computeMinRowCount(
+                2 * context.configuration().indexRunRowCount(), context.budget().getIndexPressure());
+        for (long endRowId = IndexPlanner.planBuild(table.getVersion(), maxRowCount);
+                endRowId != IndexPlanner.NO_BUILD;
+                endRowId = IndexPlanner.planBuild(table.getVersion(), maxRowCount)) {
+            IndexRunTask.createBuild(context, table, endRowId, IndexRunTask.Destination.LOCAL)
+                    .runInline();
+        }
+        long firstRowId = Math.max(
+                table.getVersion().coveredEndRowId(), table.getCurrentEpoch().floorRowId());
+        PairArray entries = new PairArray(1024);
+        for (RowGroup group : table.getVersion().groups().findOverlapping(firstRowId, Long.MAX_VALUE)) {
+            entries.clear();
+            try (RowSelection liveRows = group.selectUndeletedRows(Long.MAX_VALUE, firstRowId)) {
+                table.getVersion().keyCoder().collectEntries(liveRows, entries);
+            }
+            for (int index = 0; index < entries.getSize(); index++) {
+                table.getRecentKeys().putEntry(entries.getKey(index), entries.getValue(index), RecentKeyTable.NO_ROW);
+            }
+        }
+    }
+}
