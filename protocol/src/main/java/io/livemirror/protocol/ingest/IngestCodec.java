@@ -19,6 +19,7 @@ import io.netty.handler.codec.ByteToMessageCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** Encodes ingest messages as a type id, a 4-byte length and a payload. A {@link Frame} is binary, and the others are JSON. */
 public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
@@ -38,6 +39,8 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     private int maxPayloadBytes;
+    private IntConsumer frameHeaderListener = _ -> {};
+    private boolean hasReportedHeader;
 
     private IngestCodec(int maxPayloadBytes) {
         this.maxPayloadBytes = maxPayloadBytes;
@@ -52,7 +55,9 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
         return new IngestCodec(MAX_REQUEST_BYTES);
     }
 
-    public void allowBatches() {
+    /** Accepts large frames, and passes the length of each frame to {@code headerListener} before it waits for the rest. */
+    public void allowBatches(IntConsumer headerListener) {
+        frameHeaderListener = headerListener;
         maxPayloadBytes = MAX_FRAME_BYTES;
     }
 
@@ -100,7 +105,12 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
                     "not an ingest message (type=%d, length=%d): check that the port is an ingest port, and that both sides agree on TLS"
                             .formatted(type, length));
         }
+        if (type == FRAME && !hasReportedHeader) {
+            hasReportedHeader = true;
+            frameHeaderListener.accept(length);
+        }
         if (input.readableBytes() >= HEADER_BYTES + length) {
+            hasReportedHeader = false;
             ByteBuf payload = input.skipBytes(HEADER_BYTES).readSlice(length);
             messages.add(
                     type == FRAME ? readFrame(payload) : MAPPER.readValue(ByteBufUtil.getBytes(payload), messageClass));

@@ -42,6 +42,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private record Login(String user, ScramExchange exchange) {}
 
     private final Channel socket;
+    private final FrameGate gate;
     private final IngestCodec codec;
     private final CatalogService catalogs;
     private final Authenticator authenticator;
@@ -54,8 +55,9 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private volatile boolean isEnded;
 
     IngestConnection(
-            Channel socket, IngestCodec codec, CatalogService catalogs, Authenticator authenticator, SourceHost host) {
+            Channel socket, FrameGate gate, IngestCodec codec, CatalogService catalogs, Authenticator authenticator, SourceHost host) {
         this.socket = socket;
+        this.gate = gate;
         this.codec = codec;
         this.catalogs = catalogs;
         this.authenticator = authenticator;
@@ -70,11 +72,12 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     @Override
     protected void channelRead0(ChannelHandlerContext context, IngestMessage message) {
         if (isEnded) {
+            gate.finishFrame().run();
             return;
         }
         if (message instanceof IngestMessage.Frame frame && link != null) {
             frame.envelopes().removeIf(this::rejectIfUnauthorized);
-            host.receiveFrame(link, frame);
+            host.receiveFrame(link, frame, gate.finishFrame());
         } else if (message instanceof IngestMessage.Challenge(String user, String scramMessage)
                 && login == null
                 && !hasRequest) {
@@ -179,7 +182,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
 
     private void startSession(RoleDefinition role) {
         roleId = role.id();
-        codec.allowBatches();
+        codec.allowBatches(gate::startFrame);
         link = new SessionLink(socket);
         sendKeepAlive();
     }

@@ -1,5 +1,6 @@
 package io.livemirror.server.ingest;
 
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.protocol.ingest.IngestCodec;
@@ -25,9 +26,11 @@ public final class IngestServer implements AutoCloseable {
             SourceHost host)
             throws IOException {
         eventLoops = EventLoops.createForNode("ingest", threadCount);
+        FrameMemory frameMemory = new FrameMemory(HeapShare.INGEST.getBytes() / 2);
         Listeners.listen(eventLoops, address, tls, socket -> {
             IngestCodec codec = IngestCodec.createForServer();
-            socket.pipeline().addLast(codec, new IngestConnection(socket, codec, catalogs, authenticator, host));
+            FrameGate gate = new FrameGate(socket, frameMemory);
+            socket.pipeline().addLast(gate, codec, new IngestConnection(socket, gate, codec, catalogs, authenticator, host));
         });
     }
 

@@ -137,8 +137,9 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     }
 
     /** See {@link SourceNode#receiveFrame}. */
-    public void receiveFrame(SenderLink link, IngestMessage.Frame frame) {
+    public void receiveFrame(SenderLink link, IngestMessage.Frame frame, Runnable handledListener) {
         node.receiveFrame(link, frame);
+        loop.execute(handledListener);
     }
 
     public int getNodeId() {
