@@ -47,6 +47,9 @@ public interface SourceStore extends AutoCloseable {
      */
     BatchReplay startBatch(ChangeBatch batch);
 
+    /** Like {@link #startBatch}, for more tables of the last batch, once the earlier ones have been applied. */
+    BatchReplay continueBatch(ChangeBatch batch);
+
     /** Applies a whole batch without a pause. */
     default void applyBatch(ChangeBatch batch) {
         BatchReplay replay = startBatch(batch);

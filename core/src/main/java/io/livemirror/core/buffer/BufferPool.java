@@ -47,6 +47,9 @@ public final class BufferPool {
     public static final int SMALL_BUFFER_BYTES = 40 << 10;
 
     private static final int MAX_SWEEP_COUNT = 32;
+    /** After this many attempts, the index exceeds the capacity, which the caller's own pinned block may be filling. */
+    private static final int MAX_INDEX_ATTEMPT_COUNT = 20;
+
     private static final long ALLOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final long segmentBytes;
@@ -147,16 +150,16 @@ public final class BufferPool {
     /** While all buffers are pinned, queries take the pool above its capacity by at most one allocation. */
     public BufferAllocation allocateBytes(Region region, long byteCount) {
         loadedBytes.add(byteCount);
-        BufferAllocation allocation = byteCount <= getMaxPooledBytes() ? tryAppend(region, byteCount) : null;
-        while (allocation == null && region == Region.INDEX) {
+        BufferAllocation allocation = byteCount <= getMaxPooledBytes() ? tryAppend(region, byteCount, false) : null;
+        for (int attemptCount = 1; allocation == null && region == Region.INDEX; attemptCount++) {
             // Pages are read without a pin, so their memory must never be freed.
             LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(100));
-            allocation = tryAppend(region, byteCount);
+            allocation = tryAppend(region, byteCount, attemptCount >= MAX_INDEX_ATTEMPT_COUNT);
         }
         return allocation != null ? allocation : allocateDedicated(region, byteCount);
     }
 
-    private @Nullable BufferAllocation tryAppend(Region region, long byteCount) {
+    private @Nullable BufferAllocation tryAppend(Region region, long byteCount, boolean mayExceedCapacity) {
         Appender appender = getState(region).chooseAppender();
         synchronized (appender) {
             if (appender.segment != null && appender.segment.getFreeBytes() < PoolSegment.alignSize(byteCount)) {
@@ -165,6 +168,9 @@ public final class BufferPool {
             }
             if (appender.segment == null) {
                 appender.segment = claimSegment(region, PoolSegment.alignSize(byteCount));
+            }
+            if (appender.segment == null && mayExceedCapacity) {
+                appender.segment = queues.tryAddExcessSegment(region);
             }
             return appender.segment == null ? null : appender.segment.allocateBytes(byteCount);
         }
@@ -276,16 +282,23 @@ public final class BufferPool {
         long startNanos = System.nanoTime();
         while (true) {
             long maxSweepCount = MAX_SWEEP_COUNT + byteCount / getMaxPooledBytes();
-            for (int sweepCount = 0; sweepCount < maxSweepCount && needsEviction(region, byteCount); sweepCount++) {
+            int sweepCount = 0;
+            for (; sweepCount < maxSweepCount && needsEviction(region, byteCount); sweepCount++) {
                 releaseIfEmpty(sweepOldest(
                         region, sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : 0, Long.MAX_VALUE, false));
             }
-            PoolSegment segment =
-                    queues.tryAddDedicatedSegment(region, byteCount, isQuery ? getCapacityBytes() : Long.MAX_VALUE);
+            boolean hasMadeRoom = sweepCount < maxSweepCount;
+            long maxUsedBytes =
+                    hasMadeRoom ? getCapacityBytes() - byteCount : isQuery ? getCapacityBytes() : Long.MAX_VALUE;
+            PoolSegment segment = queues.tryAddDedicatedSegment(region, byteCount, maxUsedBytes);
             if (segment != null) {
                 BufferAllocation allocation = segment.allocateBytes(byteCount);
                 segment.removeUser();
                 return allocation;
+            }
+            if (hasMadeRoom) {
+                // Another thread has taken the room.
+                continue;
             }
             if (System.nanoTime() - startNanos > ALLOCATION_TIMEOUT_NANOS) {
                 throw new LivemirrorException(

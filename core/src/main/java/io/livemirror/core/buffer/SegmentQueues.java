@@ -64,6 +64,17 @@ final class SegmentQueues {
         if (getTotalBytes() + segmentBytes > Math.min(capacityBytes, maxBytes)) {
             return null;
         }
+        return addSegment(region);
+    }
+
+    /** Like {@link #tryAddSegment}, but it ignores the capacity and the dedicated segments. */
+    synchronized @Nullable PoolSegment tryAddExcessSegment(Region region) {
+        return releasedSegments.isEmpty() && (segments.size() + 1) * segmentBytes > maxBytes
+                ? null
+                : addSegment(region);
+    }
+
+    private PoolSegment addSegment(Region region) {
         if (releasedSegments.isEmpty()) {
             segments.add(new PoolSegment(getBaseAddress() + segments.size() * segmentBytes, segmentBytes, 0));
             releasedSegments.add(segments.getLast());

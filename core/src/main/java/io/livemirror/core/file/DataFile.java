@@ -9,10 +9,12 @@ import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -21,36 +23,117 @@ import org.jspecify.annotations.Nullable;
  * mismatch throws {@link UnreadableFileException}. Thread-safe.
  */
 public final class DataFile {
+    /** The objects of a {@link FileColumn}. */
+    private static final int COLUMN_HEAP_BYTES = 400;
+
     private final CheckedFile content;
     private final int rowCount;
-    private final byte[] footer;
+    private final Extent footerExtent;
     private final byte[] trailer;
-    private final int[] columnIds;
     private final BlockRemovalListener removalListener;
-    /** Created on first use, because a node has a file per 100,000 rows and reads few columns of most. */
-    private final AtomicReferenceArray<@Nullable FileColumn> columns;
+    /** Null while the budget has no room for it. It then lasts only until the next garbage collection. */
+    private volatile @Nullable Footer keptFooter;
+
+    private volatile WeakReference<Footer> lastFooter;
+    private @Nullable FooterBudget budget;
+    private long reservedBytes;
+
+    /** The part of an open file that grows with its columns. */
+    private static final class Footer {
+        final byte[] bytes;
+        final int[] columnIds;
+        /** Created on first use, because a node has a file per 100,000 rows and reads few columns of most. */
+        final AtomicReferenceArray<@Nullable FileColumn> columns;
+
+        final AtomicInteger createdCount = new AtomicInteger();
+
+        @SuppressWarnings("ByteBufferBackingArray")
+        Footer(ByteBuffer content) {
+            bytes = content.array();
+            columnIds = new int[content.getInt(Integer.BYTES)];
+            Arrays.setAll(columnIds, index -> readAt(index).getInt());
+            columns = new AtomicReferenceArray<>(columnIds.length);
+        }
+
+        /** Returns the footer from a column's entry, or from the end of the last one. */
+        ByteBuffer readAt(int columnIndex) {
+            return ByteBuffer.wrap(bytes)
+                    .order(Layouts.ORDER)
+                    .position(2 * Integer.BYTES + columnIndex * FileFormat.COLUMN_ENTRY_SIZE);
+        }
+
+        int findColumnIndex(int columnId) {
+            // Ids count from 1 until a column is dropped.
+            int index = columnId >= 1 && columnId <= columnIds.length && columnIds[columnId - 1] == columnId
+                    ? columnId - 1
+                    : 0;
+            while (index < columnIds.length && columnIds[index] != columnId) {
+                index++;
+            }
+            return index == columnIds.length ? -1 : index;
+        }
+
+        long estimateHeapBytes() {
+            return bytes.length
+                    + (long) (Integer.BYTES + Long.BYTES) * columnIds.length
+                    + (long) COLUMN_HEAP_BYTES * createdCount.get();
+        }
+    }
 
     @SuppressWarnings("ByteBufferBackingArray")
-    private DataFile(CheckedFile content, ByteBuffer footer, ByteBuffer trailer, BlockRemovalListener removalListener) {
+    private DataFile(
+            CheckedFile content, Extent footerExtent, ByteBuffer trailer, BlockRemovalListener removalListener) {
         this.removalListener = removalListener;
         this.trailer = trailer.array();
         this.content = content;
-        this.footer = footer.array();
-        rowCount = footer.getInt();
-        columnIds = new int[footer.getInt()];
-        Arrays.setAll(columnIds, index -> readFooterAt(index).getInt());
-        columns = new AtomicReferenceArray<>(columnIds.length);
+        this.footerExtent = footerExtent;
+        ByteBuffer footerBytes = footerExtent.readContent(content, "the footer");
+        rowCount = footerBytes.getInt(0);
+        Footer footer = new Footer(footerBytes);
+        keptFooter = footer;
+        lastFooter = new WeakReference<>(footer);
     }
 
-    /** Returns the footer from a column's entry, or from the end of the last one. */
-    private ByteBuffer readFooterAt(int columnIndex) {
-        return ByteBuffer.wrap(footer)
-                .order(Layouts.ORDER)
-                .position(2 * Integer.BYTES + columnIndex * FileFormat.COLUMN_ENTRY_SIZE);
+    /** Keeps the footer only while {@code footerBudget} has room for it. The caller must end with {@link #releaseBuffers}. */
+    public synchronized void limitFooter(FooterBudget footerBudget) {
+        budget = footerBudget;
+        tryKeepFooter(getFooter());
     }
 
-    private FileColumn createColumn(int columnIndex) {
-        ByteBuffer entry = readFooterAt(columnIndex);
+    private Footer getFooter() {
+        Footer footer = findLoadedFooter();
+        return footer != null ? footer : publishFooter(new Footer(footerExtent.readContent(content, "the footer")));
+    }
+
+    private @Nullable Footer findLoadedFooter() {
+        Footer footer = keptFooter;
+        return footer != null ? footer : lastFooter.get();
+    }
+
+    private synchronized Footer publishFooter(Footer loaded) {
+        Footer other = findLoadedFooter();
+        if (other != null) {
+            return other;
+        }
+        lastFooter = new WeakReference<>(loaded);
+        tryKeepFooter(loaded);
+        return loaded;
+    }
+
+    /** Reserves the current size of {@code footer}, or gives up its whole reservation. */
+    private synchronized void tryKeepFooter(Footer footer) {
+        if (budget == null) {
+            return;
+        }
+        long byteCount = footer.estimateHeapBytes();
+        boolean isKept = budget.tryReserve(byteCount - reservedBytes);
+        budget.releaseBytes(isKept ? 0 : reservedBytes);
+        reservedBytes = isKept ? byteCount : 0;
+        keptFooter = isKept ? footer : null;
+    }
+
+    private FileColumn createColumn(Footer footer, int columnIndex) {
+        ByteBuffer entry = footer.readAt(columnIndex);
         int columnId = entry.getInt();
         DataType type = new DataType(findTypeKind(entry.getInt()), entry.getInt(), entry.getInt());
         ColumnStatistics statistics = new ColumnStatistics(entry.getLong(), entry.getLong(), entry.get() != 0);
@@ -59,7 +142,7 @@ public final class DataFile {
         Extent previousDirectory = columnIndex == 0
                 ? new Extent(0, 0, 0)
                 : Extent.readFrom(
-                        readFooterAt(columnIndex - 1).position(entry.position() - FileFormat.COLUMN_ENTRY_SIZE));
+                        footer.readAt(columnIndex - 1).position(entry.position() - FileFormat.COLUMN_ENTRY_SIZE));
         return new FileColumn(
                 content,
                 columnId,
@@ -87,7 +170,7 @@ public final class DataFile {
         if (footer.getEndOffset() != file.file().getByteSize() - FileFormat.TRAILER_SIZE) {
             throw file.createCorruptionError("the footer does not end at the trailer");
         }
-        return new DataFile(file, footer.readContent(file, "the footer"), trailer, removalListener);
+        return new DataFile(file, footer, trailer, removalListener);
     }
 
     public int getRowCount() {
@@ -110,38 +193,37 @@ public final class DataFile {
     }
 
     public List<Integer> listColumnIds() {
-        return Arrays.stream(columnIds).boxed().toList();
+        return Arrays.stream(getFooter().columnIds).boxed().toList();
     }
 
     @Nullable
     FileColumn findColumn(int columnId) {
-        int index = findColumnIndex(columnId);
-        if (index >= 0 && columns.get(index) == null) {
-            columns.compareAndSet(index, null, createColumn(index));
+        Footer footer = getFooter();
+        int index = footer.findColumnIndex(columnId);
+        if (index >= 0
+                && footer.columns.get(index) == null
+                && footer.columns.compareAndSet(index, null, createColumn(footer, index))) {
+            footer.createdCount.incrementAndGet();
+            tryKeepFooter(footer);
         }
-        return index < 0 ? null : columns.get(index);
+        return index < 0 ? null : footer.columns.get(index);
     }
 
-    /** Like {@link #openColumn}, but leaves nothing on the heap, for a caller that reads only the type and statistics. */
+    /**
+     * Like {@link #openColumn}, but leaves nothing on the heap, for a caller that reads only the type and statistics. It reads
+     * nothing from the file, so it also returns null while the footer is not in memory.
+     */
     public @Nullable EncodedColumn peekColumn(int columnId, BufferPool pool) {
-        int index = findColumnIndex(columnId);
-        return index < 0 ? null : new FileColumnReader(createColumn(index), pool);
-    }
-
-    private int findColumnIndex(int columnId) {
-        // Ids count from 1 until a column is dropped.
-        int index =
-                columnId >= 1 && columnId <= columnIds.length && columnIds[columnId - 1] == columnId ? columnId - 1 : 0;
-        while (index < columnIds.length && columnIds[index] != columnId) {
-            index++;
-        }
-        return index == columnIds.length ? -1 : index;
+        Footer footer = findLoadedFooter();
+        int index = footer == null ? -1 : footer.findColumnIndex(columnId);
+        return footer == null || index < 0 ? null : new FileColumnReader(createColumn(footer, index), pool);
     }
 
     /** Returns the bytes of a column that have been read from the disk, divided by its size. */
     public double computeDiskReadFactor(int columnId) {
-        int index = findColumnIndex(columnId);
-        FileColumn column = index < 0 ? null : columns.get(index);
+        Footer footer = findLoadedFooter();
+        int index = footer == null ? -1 : footer.findColumnIndex(columnId);
+        FileColumn column = footer == null || index < 0 ? null : footer.columns.get(index);
         return column == null
                 ? 0
                 : (double) column.diskReadBytes.get()
@@ -150,10 +232,11 @@ public final class DataFile {
 
     /** Verifies every column and section, which reads otherwise do block by block. */
     public void verifyChecksums() {
-        for (int index = 0; index < columnIds.length; index++) {
-            createColumn(index).verifyChecksums();
+        Footer footer = getFooter();
+        for (int index = 0; index < footer.columnIds.length; index++) {
+            createColumn(footer, index).verifyChecksums();
         }
-        ByteBuffer entries = readFooterAt(columnIds.length);
+        ByteBuffer entries = footer.readAt(footer.columnIds.length);
         for (int remainingCount = entries.getInt(); remainingCount > 0; remainingCount--) {
             int sectionId = entries.getInt();
             Extent.readFrom(entries).verifyContent(content, "section " + sectionId);
@@ -175,8 +258,9 @@ public final class DataFile {
     public void copyVerifiedBytes(long position, MemorySegment target, BufferPool pool) {
         long trailerOffset = getByteSize() - trailer.length;
         copyOverlap(MemorySegment.ofArray(trailer), trailerOffset, target, position);
-        copyOverlap(MemorySegment.ofArray(footer), trailerOffset - footer.length, target, position);
-        for (int columnId : columnIds) {
+        Footer footer = getFooter();
+        copyOverlap(MemorySegment.ofArray(footer.bytes), footerExtent.offset(), target, position);
+        for (int columnId : footer.columnIds) {
             FileColumnReader reader = Objects.requireNonNull(openColumn(columnId, pool));
             try {
                 reader.copyPooledBytes(position, target);
@@ -196,9 +280,14 @@ public final class DataFile {
     }
 
     /** Lets the pool reuse the memory of the columns. */
-    public void releaseBuffers() {
-        for (int index = 0; index < columnIds.length; index++) {
-            FileColumn column = columns.get(index);
+    public synchronized void releaseBuffers() {
+        if (budget != null) {
+            budget.releaseBytes(reservedBytes);
+            budget = null;
+        }
+        Footer footer = findLoadedFooter();
+        for (int index = 0; footer != null && index < footer.columnIds.length; index++) {
+            FileColumn column = footer.columns.get(index);
             if (column != null) {
                 column.releaseBuffers();
             }
@@ -211,7 +300,8 @@ public final class DataFile {
     }
 
     private Extent getSectionExtent(int sectionId) {
-        ByteBuffer entries = readFooterAt(columnIds.length);
+        Footer footer = getFooter();
+        ByteBuffer entries = footer.readAt(footer.columnIds.length);
         for (int remainingCount = entries.getInt(); remainingCount > 0; remainingCount--) {
             boolean isMatch = entries.getInt() == sectionId;
             Extent extent = Extent.readFrom(entries);

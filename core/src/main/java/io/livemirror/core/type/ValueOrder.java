@@ -55,6 +55,11 @@ public final class ValueOrder {
         };
     }
 
+    /** Like {@link #getEqualityType}, for the output texts that tables store, most of which need no parsing. */
+    public static DataType getPrimaryKeyType(DataType type) {
+        return hasDistinctEqualTexts(type) ? getEqualityType(type) : type.getStoredType();
+    }
+
     private static @Nullable String findIcuLocale(DataType type) {
         return type.details() instanceof Collation collation ? collation.icuLocale() : null;
     }

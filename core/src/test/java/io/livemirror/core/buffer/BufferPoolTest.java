@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class BufferPoolTest {
     private static final int POOL_BYTES = 4 << 20;
@@ -58,8 +59,21 @@ class BufferPoolTest {
                 .toList();
         readers.forEach(CompletableFuture::join);
         assertThat(pool.getLoadedBytes()).isGreaterThan(10L * POOL_BYTES);
-        // Each reader can have added a large buffer to the same free room.
-        assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(POOL_BYTES + readers.size() * 50_000L);
+        assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(POOL_BYTES);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void indexPageIsLoadedWhileTheCallersOwnBlockFillsThePool() {
+        BufferTable table = new BufferTable(1);
+        try (BufferAllocation block = pool.allocateBytes(BufferPool.Region.COLUMNS, 2L * POOL_BYTES)) {
+            block.publishAndPin(table, 0, block.getMemory());
+        }
+
+        assertThat(openRange(new byte[] {7, 0, 0, 0, 0, 0, 0, 0}).readLong(0)).isEqualTo(7);
+
+        table.releasePin(0);
+        pool.evictAllBuffers();
     }
 
     @Test

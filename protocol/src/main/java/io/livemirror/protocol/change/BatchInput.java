@@ -16,9 +16,11 @@ final class BatchInput {
     private static final LZ4SafeDecompressor DECOMPRESSOR =
             LZ4Factory.fastestInstance().safeDecompressor();
 
+    private static final long[] NO_LONGS = {};
+
     private final byte[] bytes;
     private final int limit;
-    private final @Nullable DecodeArrays reusedArrays;
+    private @Nullable DecodeArrays reusedArrays;
     private long[] scratch = {};
     private long[] sparseScratch = {};
     private int position;
@@ -154,6 +156,14 @@ final class BatchInput {
             throw createMalformed(String.valueOf(e.getMessage()));
         }
         return data;
+    }
+
+    void stopReusingArrays() {
+        if (reusedArrays != null) {
+            reusedArrays = null;
+            scratch = NO_LONGS;
+            sparseScratch = NO_LONGS;
+        }
     }
 
     void checkEnd() {

@@ -36,6 +36,9 @@ public final class ChangeBatchCodec {
     private static final int FORMAT_VERSION = 2;
     private static final int MAX_ELEMENT_COUNT = 1 << 17;
     private static final int MAX_COLUMN_COUNT = 1600;
+    /** The columns that a {@link TableSequence} decodes at a time, besides those of one more table. */
+    private static final int MAX_SEQUENCE_COLUMN_COUNT = 2048;
+
     private static final int ENDS_INSIDE_TRANSACTION = 1;
     private static final int HAS_HEARTBEAT = 2;
 
@@ -75,6 +78,18 @@ public final class ChangeBatchCodec {
             arrays.releaseAll();
         }
         return readBatch(new BatchInput(encoded, arrays), schemas, true);
+    }
+
+    /**
+     * Starts decoding a batch, and validating it if {@code validates}. The first tables use {@code arrays}, unless that is
+     * null.
+     */
+    public static TableSequence openTables(
+            ByteBuffer encoded, SchemaResolver schemas, boolean validates, @Nullable DecodeArrays arrays) {
+        if (arrays != null) {
+            arrays.releaseAll();
+        }
+        return new TableReader(new BatchInput(encoded, arrays), schemas, validates, MAX_SEQUENCE_COLUMN_COUNT);
     }
 
     static void writeHeader(BatchHeader header, int decodedBytes, BatchOutput output) {
@@ -122,32 +137,67 @@ public final class ChangeBatchCodec {
     }
 
     private static ChangeBatch readBatch(BatchInput input, SchemaResolver schemas, boolean validates) {
-        boolean isVersion1 = readPrefix(input) < 0;
-        if (isVersion1 && validates) {
-            throw createMalformed("its format version is 1, not " + FORMAT_VERSION);
-        }
-        BatchHeader header = readHeader(input);
-        boolean requiresCurrentVersion = !isVersion1 && input.readBounded("requiresCurrentDefinitions", 1) == 1;
-        int tableCount = input.readBounded("tableCount", MAX_ELEMENT_COUNT);
-        List<TableChanges> tables = new ArrayList<>();
-        for (int tableIndex = 0; tableIndex < tableCount; tableIndex++) {
-            TableChanges table = readTable(
-                    input, header.getTransactionCount(), schemas, validates, isVersion1, requiresCurrentVersion);
-            if (table != null) {
-                tables.add(table);
+        return new TableReader(input, schemas, validates, Integer.MAX_VALUE).readTables();
+    }
+
+    private static final class TableReader implements TableSequence {
+        private final BatchInput input;
+        private final SchemaResolver schemas;
+        private final int maxColumnCount;
+        private final boolean isVersion1;
+        private final BatchHeader header;
+        private final boolean requiresCurrentVersion;
+        /** Null unless the batch is validated. */
+        private final @Nullable IntHashSet tableIds;
+
+        private int remainingCount;
+
+        TableReader(BatchInput input, SchemaResolver schemas, boolean validates, int maxColumnCount) {
+            this.input = input;
+            this.schemas = schemas;
+            this.maxColumnCount = maxColumnCount;
+            isVersion1 = readPrefix(input) < 0;
+            if (isVersion1 && validates) {
+                throw createMalformed("its format version is 1, not " + FORMAT_VERSION);
             }
+            header = readHeader(input);
+            requiresCurrentVersion = !isVersion1 && input.readBounded("requiresCurrentDefinitions", 1) == 1;
+            remainingCount = input.readBounded("tableCount", MAX_ELEMENT_COUNT);
+            tableIds = validates ? new IntHashSet() : null;
         }
-        input.checkEnd();
-        if (validates) {
-            IntHashSet tableIds = new IntHashSet();
-            for (TableChanges table : tables) {
-                if (!tableIds.add(table.schema().id())) {
-                    throw createMalformed("table \"%s\" appears twice"
-                            .formatted(table.schema().formatName()));
+
+        @Override
+        public ChangeBatch readTables() {
+            List<TableChanges> tables = new ArrayList<>();
+            for (int columnCount = 0; remainingCount > 0 && columnCount < maxColumnCount; remainingCount--) {
+                TableChanges table = readTable(
+                        input,
+                        header.getTransactionCount(),
+                        schemas,
+                        tableIds != null,
+                        isVersion1,
+                        requiresCurrentVersion);
+                if (table != null) {
+                    if (tableIds != null && !tableIds.add(table.schema().id())) {
+                        throw createMalformed("table \"%s\" appears twice"
+                                .formatted(table.schema().formatName()));
+                    }
+                    tables.add(table);
+                    columnCount += table.schema().columns().size();
                 }
             }
+            // The next call can be on another thread.
+            input.stopReusingArrays();
+            if (remainingCount == 0) {
+                input.checkEnd();
+            }
+            return new ChangeBatch(header, tables);
         }
-        return new ChangeBatch(header, tables);
+
+        @Override
+        public boolean hasMoreTables() {
+            return remainingCount > 0;
+        }
     }
 
     private static @Nullable TableChanges readTable(

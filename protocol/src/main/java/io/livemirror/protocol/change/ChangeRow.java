@@ -123,7 +123,7 @@ public final class ChangeRow {
             int columnIndex = schema.findColumnIndex(columnId);
             key.write(states[columnIndex]);
             if (states[columnIndex] == PRESENT) {
-                DataType type = getType(columnIndex).getStoredType();
+                DataType type = ValueOrder.getPrimaryKeyType(getType(columnIndex));
                 if (isLongColumn[columnIndex]) {
                     key.writeBytes(Values.toBytes(ValueOrder.toKeyLong(type, values[columnIndex])));
                 } else {

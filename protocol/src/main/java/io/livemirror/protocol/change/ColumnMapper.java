@@ -115,7 +115,11 @@ final class ColumnMapper {
             hasUpdate |= omitted[rowIndex];
         }
         boolean[] nulls = column.defaultText() == null ? isInsert : null;
-        ColumnVector vector = parseVector(column.type().getStoredType(), rowCount, nulls, _ -> column.defaultText());
+        // All rows share the bytes of one value, because the batch's declared size does not count them.
+        ColumnVector value = parseVector(column.type().getStoredType(), 1, null, _ -> column.defaultText());
+        ColumnVector vector = nulls == null
+                ? value.select(new int[rowCount], rowCount)
+                : parseVector(column.type().getStoredType(), rowCount, nulls, _ -> null);
         return new SentColumn(column.id(), column.type(), vector, hasUpdate ? omitted : null);
     }
 

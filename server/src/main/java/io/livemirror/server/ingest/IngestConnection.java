@@ -55,7 +55,12 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private volatile boolean isEnded;
 
     IngestConnection(
-            Channel socket, FrameGate gate, IngestCodec codec, CatalogService catalogs, Authenticator authenticator, SourceHost host) {
+            Channel socket,
+            FrameGate gate,
+            IngestCodec codec,
+            CatalogService catalogs,
+            Authenticator authenticator,
+            SourceHost host) {
         this.socket = socket;
         this.gate = gate;
         this.codec = codec;

@@ -1,8 +1,8 @@
 package io.livemirror.server.ingest;
 
-import io.livemirror.core.memory.HeapShare;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.host.SourceHost;
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.transport.EventLoops;
 import io.livemirror.protocol.transport.Listeners;
@@ -30,7 +30,8 @@ public final class IngestServer implements AutoCloseable {
         Listeners.listen(eventLoops, address, tls, socket -> {
             IngestCodec codec = IngestCodec.createForServer();
             FrameGate gate = new FrameGate(socket, frameMemory);
-            socket.pipeline().addLast(gate, codec, new IngestConnection(socket, gate, codec, catalogs, authenticator, host));
+            socket.pipeline()
+                    .addLast(gate, codec, new IngestConnection(socket, gate, codec, catalogs, authenticator, host));
         });
     }
 

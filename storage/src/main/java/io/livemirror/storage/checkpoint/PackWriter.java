@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Queue;
 
 /** Uploads the small data files of a checkpoint together, so that requests follow the bytes and not the tables. */
-final class PackWriter {
-    private static final long MAX_FILE_BYTES = 512 << 10;
+public final class PackWriter {
+    public static final long MAX_FILE_BYTES = 512 << 10;
 
     /** A replica fetches a pack whole, and keeps it on its disk. */
     private static final long TARGET_PACK_BYTES = 8 << 20;
@@ -24,7 +24,8 @@ final class PackWriter {
     private PackWriter() {}
 
     /** Prepares all {@code flushes}. */
-    static void prepareFlushes(SourceObjects objects, UploadTerm term, List<FileWriteTask> flushes) throws IOException {
+    public static void prepareFlushes(SourceObjects objects, UploadTerm term, List<FileWriteTask> flushes)
+            throws IOException {
         Queue<FileWriteTask> smallFlushes = new ArrayDeque<>(flushes);
         smallFlushes.removeIf(flush -> flush.estimateBytes() > MAX_FILE_BYTES);
         while (smallFlushes.size() > 1) {

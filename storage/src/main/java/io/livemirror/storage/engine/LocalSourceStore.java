@@ -142,6 +142,11 @@ final class LocalSourceStore implements SourceStore {
     }
 
     @Override
+    public BatchReplay continueBatch(ChangeBatch batch) {
+        return tables.continueBatch(batch);
+    }
+
+    @Override
     public boolean isDiskBound() {
         return diskActivity.isDiskBound();
     }

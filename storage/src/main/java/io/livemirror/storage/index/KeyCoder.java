@@ -62,7 +62,7 @@ public final class KeyCoder {
             DataType type = columns.get(index).type();
             equalityTypes[index] = type.getStoredType();
             if (schema.comparesKeysByValue() && ValueOrder.hasDistinctEqualTexts(type)) {
-                equalityTypes[index] = ValueOrder.getEqualityType(type);
+                equalityTypes[index] = ValueOrder.getPrimaryKeyType(type);
                 long typeId = 2L * type.getScalarKind().getOid() + (type.kind() == TypeKind.ARRAY ? 1 : 0);
                 typeHash =
                         1 + Math.floorMod(CodeHashes.computeHash(typeId << 32 | index << 16 | typeHash), FORMAT_MASK);

@@ -9,6 +9,7 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Replaces the row groups that overlap the range of a file that another replica uploaded. */
 final class FileAdoptionTask extends RowGroupReplacement {
@@ -24,9 +25,9 @@ final class FileAdoptionTask extends RowGroupReplacement {
     }
 
     @Override
-    protected RowGroup createTarget() throws IOException {
+    protected void createTargets(Consumer<RowGroup> consumer) throws IOException {
         FileData file = FileData.openFile(context.objects(), object, Caching.IMMEDIATE);
-        return RowGroup.createForAdoptedFile(file, object, timestamp, sources);
+        consumer.accept(RowGroup.createForAdoptedFile(file, object, timestamp, sources));
     }
 
     @Override

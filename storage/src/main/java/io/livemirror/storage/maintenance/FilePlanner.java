@@ -225,10 +225,11 @@ public final class FilePlanner {
     }
 
     private boolean mustStartFile(int index) {
+        RowGroup previous = groups.getGroup(index - 1);
+        RowGroup group = groups.getGroup(index);
         return startsEpoch(index)
-                || (table.retainsDefinitions()
-                        && groups.getGroup(index).getData().getSchemaVersion()
-                                != groups.getGroup(index - 1).getData().getSchemaVersion());
+                || (group.getData().getSchemaVersion() != previous.getData().getSchemaVersion()
+                        && (table.mustKeepSchema(previous) || table.mustKeepSchema(group)));
     }
 
     /** Returns whether a truncation separates the row group at {@code index} from the previous one. */

@@ -8,12 +8,14 @@ import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.UploadTerm;
 import io.livemirror.storage.rowgroup.FileData;
+import io.livemirror.storage.rowgroup.FileSplitter;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of sealed row groups that are not deleted at the horizon as one file: a flush, rewrite or merge. */
@@ -36,7 +38,7 @@ public final class FileWriteTask extends RowGroupReplacement {
         this.role = role;
         this.term = term;
         schema = table.getSchema();
-        keepsStoredSchema = table.retainsDefinitions();
+        keepsStoredSchema = table.mustKeepSchema(sources.getFirst());
         isRewrite = sources.stream().noneMatch(RowGroup::isInMemory);
     }
 
@@ -49,24 +51,33 @@ public final class FileWriteTask extends RowGroupReplacement {
         return byteCount;
     }
 
-    /** Appends the file to {@code output}, unless it would have no rows, and returns whether it has. */
+    /** Appends the file to {@code output}, unless it would have no rows or must be split, and returns whether it has. */
     public boolean writeFile(ObjectOutput output) throws IOException {
-        List<RowSelection> selections = sources.stream()
-                .map(source -> source.selectUndeletedRows(timestamp, source.getFirstRowId()))
-                .toList();
+        List<RowSelection> selections = selectRows();
         try {
-            if (selections.stream().allMatch(selection -> selection.getRowCount() == 0)) {
-                return false;
-            }
-            FileData.writeFile(
-                    output,
-                    keepsStoredSchema ? selections.getFirst().data().getStoredSchema(schema) : schema,
-                    table.getSymbolsByColumnId(),
-                    selections);
-            return true;
+            return FileSplitter.findSplitRowIds(chooseSchema(selections), selections).length == 0
+                    && writeRows(output, selections);
         } finally {
             RowSelection.closeAll(selections);
         }
+    }
+
+    private List<RowSelection> selectRows() {
+        return sources.stream()
+                .map(source -> source.selectUndeletedRows(timestamp, source.getFirstRowId()))
+                .toList();
+    }
+
+    private TableSchema chooseSchema(List<RowSelection> selections) {
+        return keepsStoredSchema ? selections.getFirst().data().getStoredSchema(schema) : schema;
+    }
+
+    private boolean writeRows(ObjectOutput output, List<RowSelection> selections) throws IOException {
+        if (selections.stream().allMatch(selection -> selection.getRowCount() == 0)) {
+            return false;
+        }
+        FileData.writeFile(output, chooseSchema(selections), table.getSymbolsByColumnId(), selections);
+        return true;
     }
 
     /** States, before {@link #prepare}, that the result of {@link #writeFile} has been uploaded in a pack. */
@@ -83,22 +94,44 @@ public final class FileWriteTask extends RowGroupReplacement {
     }
 
     @Override
-    protected @Nullable RowGroup createTarget() throws IOException {
+    protected void createTargets(Consumer<RowGroup> consumer) throws IOException {
         if (packedFile != null) {
-            return openUploadedFile(packedFile);
+            consumer.accept(openUploadedFile(packedFile));
+            return;
         }
+        List<RowSelection> selections = selectRows();
+        try {
+            long firstRowId = getFirstRowId();
+            for (long splitRowId : FileSplitter.findSplitRowIds(chooseSchema(selections), selections)) {
+                createTarget(selections, firstRowId, splitRowId, consumer);
+                firstRowId = splitRowId;
+            }
+            createTarget(selections, firstRowId, getEndRowId(), consumer);
+        } finally {
+            RowSelection.closeAll(selections);
+        }
+    }
+
+    private void createTarget(
+            List<RowSelection> selections, long firstRowId, long endRowId, Consumer<RowGroup> consumer)
+            throws IOException {
         SourceObjects objects = context.objects();
         try (ObjectOutput output = objects.createOutput()) {
-            if (!writeFile(output)) {
-                return null;
+            if (!writeRows(
+                    output,
+                    selections.stream()
+                            .map(selection -> selection.selectRange(firstRowId, endRowId))
+                            .toList())) {
+                return;
             }
             if (term == null) {
                 FileData file = FileData.openLocally(objects, output, "spill of sourceId=" + context.sourceId());
-                return RowGroup.createForFile(file, getFirstRowId(), getEndRowId(), null);
+                consumer.accept(RowGroup.createForFile(file, firstRowId, endRowId, null));
+            } else {
+                ObjectName name =
+                        objects.uploadObject(output, term, isRewrite ? ObjectName.Kind.REWRITE : ObjectName.Kind.FLUSH);
+                consumer.accept(openUploadedFile(new RangeObject(name, firstRowId, endRowId, timestamp)));
             }
-            ObjectName name =
-                    objects.uploadObject(output, term, isRewrite ? ObjectName.Kind.REWRITE : ObjectName.Kind.FLUSH);
-            return openUploadedFile(new RangeObject(name, getFirstRowId(), getEndRowId(), timestamp));
         }
     }
 

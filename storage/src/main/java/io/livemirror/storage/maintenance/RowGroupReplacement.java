@@ -9,7 +9,7 @@ import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Replaces consecutive row groups with one file. Flush, rewrite, merge and adoption are all this operation.
@@ -25,7 +25,7 @@ public abstract class RowGroupReplacement implements Task {
     /** The horizon at the start. The new row group serves the snapshots from there on. */
     protected final long timestamp;
 
-    private @Nullable RowGroup target;
+    private final List<RowGroup> targets = new ArrayList<>(1);
     private long copiedThroughTimestamp;
     private boolean isInstalled;
 
@@ -37,24 +37,27 @@ public abstract class RowGroupReplacement implements Task {
         this.sources.forEach(source -> source.setReserved(true));
     }
 
-    /** Returns the new row group as of {@link #timestamp}, or null if it would have no rows. */
-    protected abstract @Nullable RowGroup createTarget() throws IOException;
+    /** Passes the new row groups as of {@link #timestamp} to {@code consumer}, in order. One without rows is left out. */
+    protected abstract void createTargets(Consumer<RowGroup> consumer) throws IOException;
 
     protected abstract void recordInstall(RowGroup installed);
 
-    /** Returns {@code groups} with the prepared row group, if there is one, in place of the sources. */
+    /** Returns {@code groups} with the prepared row groups in place of the sources. */
     public final RowGroupList applyReplacement(RowGroupList groups) {
-        return groups.replaceGroups(sources, target == null ? List.of() : List.of(target));
+        return groups.replaceGroups(sources, targets);
     }
 
     @Override
     public final void prepare() throws IOException {
-        target = createTarget();
-        if (target != null && target.getData() instanceof FileData file) {
-            List<ColumnSchema> columns = table.getReplayedColumns();
-            file.prepareValueReads(
-                    columns,
-                    columns.size() == table.getVersion().keyCoder().getColumns().size());
+        createTargets(targets::add);
+        List<ColumnSchema> columns = table.getReplayedColumns();
+        for (RowGroup target : targets) {
+            if (target.getData() instanceof FileData file) {
+                file.prepareValueReads(
+                        columns,
+                        columns.size()
+                                == table.getVersion().keyCoder().getColumns().size());
+            }
         }
         copiedThroughTimestamp = timestamp;
         copyNewDeletions();
@@ -63,7 +66,7 @@ public abstract class RowGroupReplacement implements Task {
     /** Copies the deletions through the watermark, up to which the chains are complete, so that the install is short. */
     public final void copyNewDeletions() {
         long watermark = context.snapshots().getWatermark();
-        if (target != null) {
+        for (RowGroup target : targets) {
             target.copyDeletions(sources, copiedThroughTimestamp, watermark);
         }
         copiedThroughTimestamp = watermark;
@@ -74,34 +77,35 @@ public abstract class RowGroupReplacement implements Task {
         if (table.isClosed()) {
             return;
         }
-        List<RowGroup> added = new ArrayList<>();
-        if (target != null) {
+        List<RowGroup> added = new ArrayList<>(targets);
+        for (RowGroup target : targets) {
             target.copyDeletions(sources, copiedThroughTimestamp, Long.MAX_VALUE);
-            added.add(target);
-            addRemainders(target, added);
             recordInstall(target);
+        }
+        if (!targets.isEmpty()) {
+            addRemainders(targets.getFirst().getFirstRowId(), targets.getLast().getEndRowId(), added);
         }
         table.replaceGroups(sources, added);
         isInstalled = true;
     }
 
     /** Another replica's file can begin or end inside a local row group, whose other rows stay where they are. */
-    private void addRemainders(RowGroup file, List<RowGroup> added) {
+    private void addRemainders(long firstRowId, long endRowId, List<RowGroup> added) {
         RowGroup first = sources.getFirst();
-        if (first.getFirstRowId() < file.getFirstRowId()) {
-            added.add(first.createPart(first.getFirstRowId(), file.getFirstRowId(), timestamp));
+        if (first.getFirstRowId() < firstRowId) {
+            added.add(first.createPart(first.getFirstRowId(), firstRowId, timestamp));
         }
         RowGroup last = sources.getLast();
-        if (Math.min(last.getEndRowId(), table.getNextRowId()) > file.getEndRowId()) {
-            added.add(last.createPart(file.getEndRowId(), last.getEndRowId(), timestamp));
+        if (Math.min(last.getEndRowId(), table.getNextRowId()) > endRowId) {
+            added.add(last.createPart(endRowId, last.getEndRowId(), timestamp));
         }
     }
 
     @Override
     public void release() {
         sources.forEach(source -> source.setReserved(false));
-        if (target != null && !isInstalled) {
-            target.releaseResources();
+        if (!isInstalled) {
+            targets.forEach(RowGroup::releaseResources);
         }
     }
 }

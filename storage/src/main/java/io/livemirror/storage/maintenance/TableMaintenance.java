@@ -1,6 +1,7 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.storage.StorageConfiguration;
+import io.livemirror.storage.checkpoint.PackWriter;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
@@ -25,6 +26,7 @@ final class TableMaintenance {
     private static final long REWRITE_PLANNING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int MIN_SEALED_BUFFER_BYTES = 1 << 16;
     private static final int SMALL_FLUSH_DIVISOR = 8;
+    private static final int MAX_PACKED_FLUSH_COUNT = 64;
     private static final int SHRINK_STEP_PAGE_COUNT = 16;
     private static final int MAX_HASH_BYTES_PER_RUN_ROW = 80;
 
@@ -160,7 +162,7 @@ final class TableMaintenance {
         if (flushEndRowId > 0) {
             hasWaitingBuffers = false;
             pending.removeIf(group -> group.getEndRowId() > flushEndRowId);
-            flushSlot.submitTask(planFlush(pending, term));
+            flushSlot.submitTask(planUpload(pending, term));
         }
     }
 
@@ -200,6 +202,29 @@ final class TableMaintenance {
                         || (pressure == Pressure.HIGH && last.getData().getByteSize() >= MIN_SEALED_BUFFER_BYTES))) {
             table.sealBuffer();
         }
+    }
+
+    private @Nullable Task planUpload(List<RowGroup> pending, UploadTerm term) {
+        List<List<RowGroup>> smallPlans = createPlanner().planFlushes(pending, MAX_PACKED_FLUSH_COUNT).stream()
+                .takeWhile(this::fitsPack)
+                .toList();
+        return smallPlans.size() < 2
+                ? planFlush(pending, term)
+                : new PackedFlushTask(
+                        source.objects(),
+                        term,
+                        smallPlans.stream()
+                                .map(groups -> new FileWriteTask(source, table, groups, context.role(), term))
+                                .toList());
+    }
+
+    /** A follower adopts a packed file only after the next checkpoint, so a full write buffer is never packed. */
+    private boolean fitsPack(List<RowGroup> groups) {
+        return groups.stream().mapToLong(RowGroup::getStoredRowCount).sum() < configuration.maxBufferRowCount()
+                && groups.stream()
+                                .mapToLong(group -> group.getData().getByteSize())
+                                .sum()
+                        <= PackWriter.MAX_FILE_BYTES;
     }
 
     private @Nullable Task planFlush(List<RowGroup> pending, @Nullable UploadTerm term) {

@@ -11,6 +11,7 @@ import io.livemirror.core.file.ColumnSlice;
 import io.livemirror.core.file.DataFile;
 import io.livemirror.core.file.DataFileWriter;
 import io.livemirror.core.file.FileColumnReader;
+import io.livemirror.core.file.FooterBudget;
 import io.livemirror.core.file.RecordLayout;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.schema.ColumnSchema;
@@ -54,6 +55,7 @@ public final class FileData extends RowData implements VerifiedCopy {
         content.file().retainFrom(file.getSectionOffset(ROW_IDS_SECTION));
         rowIds = RowIdMap.openMap(file.openSection(ROW_IDS_SECTION, pool));
         schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).getInt();
+        file.limitFooter(FooterBudget.SYSTEM);
     }
 
     public static FileData openObject(SourceObjects objects, ObjectName name, Caching caching) throws IOException {
@@ -201,6 +203,11 @@ public final class FileData extends RowData implements VerifiedCopy {
     @Override
     public void copyVerifiedBytes(long position, MemorySegment target) {
         file.copyVerifiedBytes(position, target, pool);
+    }
+
+    @Override
+    public boolean hasColumn(int columnId) {
+        return file.listColumnIds().contains(columnId);
     }
 
     @Override

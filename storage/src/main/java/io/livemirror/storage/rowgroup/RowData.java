@@ -37,8 +37,11 @@ public abstract sealed class RowData extends ReferenceCounted permits WriteBuffe
         return maxRowBytes;
     }
 
-    /** Returns a column of which only the type and the statistics may be read, or null if the rows were stored without it. */
+    /** Returns a column of which only the type and the statistics may be read, or null if the rows were stored
+     * without it or those are not in memory. */
     public abstract @Nullable EncodedColumn peekColumn(int columnId);
+
+    public abstract boolean hasColumn(int columnId);
 
     /** Returns the block addresses of the table's key columns. For the replay thread, until it asks for other key columns. */
     public final BlockAddressTable getKeyAddresses(List<ColumnSchema> keyColumns) {

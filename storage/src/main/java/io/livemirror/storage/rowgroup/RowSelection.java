@@ -1,5 +1,6 @@
 package io.livemirror.storage.rowgroup;
 
+import java.util.Arrays;
 import java.util.List;
 
 /** The ascending {@code rowIndexes} of a row group. It holds a reference to {@code data} until it is closed. */
@@ -10,6 +11,20 @@ public record RowSelection(RowReader data, RowIdMap rowIds, int[] rowIndexes) im
 
     public long[] getRowIds() {
         return rowIds.getRowIds(rowIndexes);
+    }
+
+    /** Returns the rows in a row id range. The result shares this one's reference, and must not be closed. */
+    public RowSelection selectRange(long firstRowId, long endRowId) {
+        int from = countSelectedBefore(firstRowId);
+        int to = countSelectedBefore(endRowId);
+        return to - from == rowIndexes.length
+                ? this
+                : new RowSelection(data, rowIds, Arrays.copyOfRange(rowIndexes, from, to));
+    }
+
+    private int countSelectedBefore(long rowId) {
+        int position = Arrays.binarySearch(rowIndexes, rowIds.countRowsBefore(rowId));
+        return position < 0 ? -position - 1 : position;
     }
 
     public static void closeAll(List<RowSelection> selections) {

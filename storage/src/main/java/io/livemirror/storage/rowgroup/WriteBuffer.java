@@ -183,6 +183,11 @@ public final class WriteBuffer extends RowData implements RowReader {
     }
 
     @Override
+    public boolean hasColumn(int columnId) {
+        return schema.findColumnIndex(columnId) >= 0;
+    }
+
+    @Override
     BlockAddressTable createAddresses(List<ColumnSchema> addressedColumns) {
         return new BlockAddressTable(addressedColumns, Integer.MAX_VALUE, this::getAdaptedColumn);
     }

@@ -170,8 +170,12 @@ public final class SourceTables {
     }
 
     public BatchReplay startBatch(ChangeBatch batch) {
+        checkTimestamps(batch.header().commitTimestamps());
+        return continueBatch(batch);
+    }
+
+    public BatchReplay continueBatch(ChangeBatch batch) {
         long[] timestamps = batch.header().commitTimestamps();
-        checkTimestamps(timestamps);
         TableStore[] batchTables = loadTables(batch.tables());
         Queue<ChangeReplayer.Progress> pending = new ArrayDeque<>(batchTables.length);
         for (int index = 0; index < batchTables.length; index++) {

@@ -12,6 +12,7 @@ import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import io.livemirror.storage.snapshot.RecentChanges;
@@ -34,6 +35,8 @@ public final class TableStore {
 
     /** Repeated truncations at one timestamp raise the floor once per this many row ids. */
     private static final int FLOOR_STEP_ROW_COUNT = 256;
+    /** A block of defaults of this many ASCII characters still fits a dictionary's path through the file writer. */
+    private static final int MAX_COPIED_DEFAULT_LENGTH = 512;
 
     private final SourceContext context;
     /** The size of the files of all tables of the source. */
@@ -152,6 +155,20 @@ public final class TableStore {
     /** Returns whether a file must have the schema that its rows are stored under, instead of the current one. */
     public boolean retainsDefinitions() {
         return retainsDefinitions;
+    }
+
+    /**
+     * Like {@link #retainsDefinitions}, for one row group. Rows that were stored without a column with a long default also keep
+     * their schema, because a file would repeat the default for each of them.
+     */
+    public boolean mustKeepSchema(RowGroup group) {
+        RowData data = group.getData();
+        return retainsDefinitions
+                || (data.getSchemaVersion() != schema.version()
+                        && schema.columns().stream()
+                                .anyMatch(column -> column.defaultText() != null
+                                        && column.defaultText().length() > MAX_COPIED_DEFAULT_LENGTH
+                                        && !data.hasColumn(column.id())));
     }
 
     void setRetainsDefinitions(boolean retains) {

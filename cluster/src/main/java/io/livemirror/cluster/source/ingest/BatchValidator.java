@@ -10,6 +10,7 @@ import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.change.DecodeArrays;
 import io.livemirror.protocol.change.SchemaResolver;
 import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.protocol.change.TableSequence;
 import io.livemirror.protocol.change.WrittenTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,15 +34,24 @@ final class BatchValidator implements SchemaResolver {
     }
 
     ValidBatch validateBatch(byte[] encoded, boolean keepsDecoded) {
-        ChangeBatch batch = ChangeBatchCodec.decodeAndValidate(
-                ByteBuffer.wrap(encoded), this, keepsDecoded ? null : DECODE_ARRAYS.get());
+        TableSequence sequence = ChangeBatchCodec.openTables(
+                ByteBuffer.wrap(encoded), this, true, keepsDecoded ? null : DECODE_ARRAYS.get());
+        ChangeBatch batch = sequence.readTables();
+        ChangeBatch kept = keepsDecoded && !sequence.hasMoreTables() ? batch : null;
         int[] changeCounts = new int[batch.header().getTransactionCount()];
+        countChanges(batch, changeCounts);
+        while (sequence.hasMoreTables()) {
+            countChanges(sequence.readTables(), changeCounts);
+        }
+        return new ValidBatch(batch.header(), changeCounts, tables, catalog, kept);
+    }
+
+    private static void countChanges(ChangeBatch batch, int[] changeCounts) {
         for (TableChanges table : batch.tables()) {
             for (int transactionIndex : table.transactionIndexes()) {
                 changeCounts[transactionIndex]++;
             }
         }
-        return new ValidBatch(batch.header(), changeCounts, tables, catalog, keepsDecoded ? batch : null);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.livemirror.cluster.source.ingest;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
@@ -32,6 +34,9 @@ public final class ControlWriter {
     private final RaftGroup group;
     private final LogTail tail;
     private final Queue<Request> requests = new ArrayDeque<>();
+    /** The log's state does not say which definitions compare keys by value, so each tenure logs those once. */
+    private final Set<Integer> valueComparedTableIds = new HashSet<>();
+
     private int sentCount;
 
     /** Has the definitions of the log after all requests. */
@@ -131,14 +136,16 @@ public final class ControlWriter {
         }
         SortedMap<Integer, Integer> versions = new TreeMap<>();
         List<TableSchema> changedSchemas = new ArrayList<>();
+        boolean comparesKeysByValue = comparesKeysByValue(catalog);
         for (TableDefinition table : catalog.tables().values()) {
-            TableSchema schema = table.schema();
+            TableSchema schema = comparesKeysByValue ? table.schema().withKeysComparedByValue() : table.schema();
             versions.put(schema.id(), schema.version());
-            if (definitions.tableVersions().getOrDefault(schema.id(), 0) < schema.version()) {
+            if (definitions.tableVersions().getOrDefault(schema.id(), 0) < schema.version()
+                    || (schema.comparesKeysByValue() && !valueComparedTableIds.contains(schema.id()))) {
                 changedSchemas.add(schema);
             }
         }
-        if (versions.equals(definitions.tableVersions())
+        if (changedSchemas.isEmpty() && versions.equals(definitions.tableVersions())
                 && catalog.definitionVersion() <= definitions.catalogVersion()) {
             return true;
         }
@@ -153,9 +160,21 @@ public final class ControlWriter {
                         definitions.tableVersions().keySet().stream()
                                 .filter(tableId -> !versions.containsKey(tableId))
                                 .toList());
+        changedSchemas.subList(0, encoded.schemaCount()).stream()
+                .filter(TableSchema::comparesKeysByValue)
+                .forEach(schema -> valueComparedTableIds.add(schema.id()));
         tablesIndex = Long.MAX_VALUE;
         submitEntry(entry, encoded.body(), index -> tablesIndex = index);
         return !isSplitting;
+    }
+
+    /**
+     * A connector's database names each key by its stored bytes, and under its own locale it can hold two keys that the mirror
+     * calls equal. A replica of release 0.3.0 compares bytes, and must get the same rows as the others.
+     */
+    private boolean comparesKeysByValue(Catalog catalog) {
+        SourceDefinition source = catalog.sources().get(group.getGroupId());
+        return source != null && source.origin() == null && catalog.features().hasLevel2();
     }
 
     /** A DDL statement returns once the log has its catalog version, so only the last entry may name that. */

@@ -11,6 +11,8 @@ import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
+import io.livemirror.protocol.change.SchemaResolver;
+import io.livemirror.protocol.change.TableSequence;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.SourceStore;
 import java.nio.ByteBuffer;
@@ -166,12 +168,19 @@ final class EntryPrefetcher {
             return request.decoded();
         }
         // The decoder drops the changes of a table without a schema, which an entry before this one may yet define.
-        return ChangeBatchCodec.decode(ByteBuffer.wrap(request.entry().body()), (tableId, _) -> {
+        SchemaResolver schemas = (tableId, _) -> {
             TableSchema schema = store.findSchema(tableId);
             if (schema == null) {
                 throw new IllegalStateException("tableId=%d is not defined".formatted(tableId));
             }
             return schema;
-        });
+        };
+        TableSequence sequence =
+                ChangeBatchCodec.openTables(ByteBuffer.wrap(request.entry().body()), schemas, false, null);
+        ChangeBatch batch = sequence.readTables();
+        if (sequence.hasMoreTables()) {
+            throw new IllegalStateException("index=%d has too many columns to stay decoded".formatted(request.index()));
+        }
+        return batch;
     }
 }

@@ -10,6 +10,7 @@ import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.change.DecodeArrays;
+import io.livemirror.protocol.change.TableSequence;
 import io.livemirror.storage.BatchReplay;
 import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.Prefetch;
@@ -247,9 +248,7 @@ final class Replayer implements StoreListener {
         switch (item.entry()) {
             case SourceEntry.Changes changes -> {
                 if (changes.startIndex() < changes.endIndex()) {
-                    BatchReplay replay = openStore.startBatch(decodeBody(openStore, item)
-                            .slice(changes.startIndex(), changes.endIndex())
-                            .raiseTimestamps(changes.timestampFloor()));
+                    BatchReplay replay = startBatch(openStore, item, changes);
                     if (replay.applyStep()) {
                         pausedBatch = replay;
                         // The batch keeps its arrays, which this thread's next batch would overwrite.
@@ -278,13 +277,33 @@ final class Replayer implements StoreListener {
     }
 
     /** Reuses the leader's decoded batch, unless a table has changed since it was validated. */
-    private static ChangeBatch decodeBody(SourceStore openStore, Item item) {
+    private static BatchReplay startBatch(SourceStore openStore, Item item, SourceEntry.Changes changes) {
         ChangeBatch decoded = item.decodedBody();
         if (decoded != null && decoded.tables().stream().allMatch(table -> isCurrent(openStore, table.schema()))) {
-            return decoded;
+            return openStore.startBatch(selectTransactions(decoded, changes));
         }
-        return ChangeBatchCodec.decode(
-                ByteBuffer.wrap(item.body()), (tableId, _) -> openStore.findSchema(tableId), DECODE_ARRAYS.get());
+        TableSequence sequence = ChangeBatchCodec.openTables(
+                ByteBuffer.wrap(item.body()),
+                (tableId, _) -> openStore.findSchema(tableId),
+                false,
+                DECODE_ARRAYS.get());
+        return new BatchReplay() {
+            private @Nullable BatchReplay tables =
+                    openStore.startBatch(selectTransactions(sequence.readTables(), changes));
+
+            @Override
+            public boolean applyStep() {
+                BatchReplay current = tables == null
+                        ? openStore.continueBatch(selectTransactions(sequence.readTables(), changes))
+                        : tables;
+                tables = current.applyStep() ? current : null;
+                return tables != null || sequence.hasMoreTables();
+            }
+        };
+    }
+
+    private static ChangeBatch selectTransactions(ChangeBatch batch, SourceEntry.Changes changes) {
+        return batch.slice(changes.startIndex(), changes.endIndex()).raiseTimestamps(changes.timestampFloor());
     }
 
     private static boolean isCurrent(SourceStore openStore, TableSchema schema) {

@@ -1,0 +1,64 @@
+package io.livemirror.core.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.encoding.ConstantColumn;
+import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.type.DataType;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FooterBudgetTest {
+    private static final int COLUMN_COUNT = 100;
+    private static final int LIMIT_BYTES = 100_000;
+
+    private final FooterBudget budget = new FooterBudget(LIMIT_BYTES);
+    private final BufferPool pool = new BufferPool(1 << 20, () -> 1 << 20);
+
+    @Test
+    void filesBeyondTheBudgetReadTheirFootersAgain() throws IOException {
+        byte[] content = writeFile();
+        List<DataFile> files = Stream.generate(() -> DataFile.open(
+                        new CheckedFile(ReadableFile.wrapSegment(MemorySegment.ofArray(content)), "wide")))
+                .limit(30)
+                .toList();
+        files.forEach(file -> file.limitFooter(budget));
+        assertThat(budget.getUsedBytes()).isBetween(LIMIT_BYTES / 2L, (long) LIMIT_BYTES);
+        WeakReference<FileColumn> column = new WeakReference<>(files.getLast().findColumn(1));
+
+        System.gc();
+
+        assertThat(column.refersTo(null)).isTrue();
+        assertThat(files.getFirst().peekColumn(1, pool)).isNotNull();
+        assertThat(files.getLast().peekColumn(1, pool)).isNull();
+        for (DataFile file : files) {
+            IntStream.rangeClosed(1, COLUMN_COUNT)
+                    .forEach(id -> assertThat(
+                                    file.openColumn(id, pool).getStatistics().maximum())
+                            .isEqualTo(id));
+            assertThat(budget.getUsedBytes()).isLessThanOrEqualTo(LIMIT_BYTES);
+        }
+        files.forEach(DataFile::releaseBuffers);
+        assertThat(budget.getUsedBytes()).isZero();
+    }
+
+    private static byte[] writeFile() throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        DataFileWriter writer = new DataFileWriter(output, 1);
+        for (int id = 1; id <= COLUMN_COUNT; id++) {
+            writer.writeColumn(
+                    id,
+                    DataType.BIGINT,
+                    List.of(new ColumnSlice(ConstantColumn.ofLong(DataType.BIGINT, id, 1), new int[1], 1)));
+        }
+        writer.finish();
+        return output.toByteArray();
+    }
+}
