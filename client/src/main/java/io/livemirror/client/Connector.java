@@ -87,7 +87,12 @@ final class Connector {
             }
             var _ = connection.closeFuture().addListener(_ -> listener.onClosed(server + ": " + handler.closeCause));
             var _ = connection.writeAndFlush(new IngestMessage.Request(
-                    IngestMessage.PROTOCOL_VERSION, options.user(), options.password(), sourceName, startsSession));
+                    IngestMessage.PROTOCOL_VERSION,
+                    options.user(),
+                    options.password(),
+                    sourceName,
+                    startsSession,
+                    true));
         });
         return connection;
     }

@@ -208,6 +208,7 @@ public final class IngestClient implements AutoCloseable {
     private static final class OutcomeListener implements Connector.ConnectionListener {
         private final CompletableFuture<Object> outcome = new CompletableFuture<>();
         private final boolean startsSession;
+        private final List<Description> pages = new ArrayList<>();
         private IngestMessage.@Nullable Directory directory;
 
         OutcomeListener(BlockingQueue<Object> outcomes, boolean startsSession) {
@@ -220,7 +221,10 @@ public final class IngestClient implements AutoCloseable {
             if (message instanceof IngestMessage.Directory received && !startsSession) {
                 directory = received;
             } else if (message instanceof Description description && directory != null) {
-                outcome.complete(new Response(directory, description));
+                pages.add(description);
+                if (!description.hasMorePages()) {
+                    outcome.complete(new Response(directory, Description.joinPages(pages)));
+                }
             } else if (!(message instanceof IngestMessage.KeepAlive)) {
                 outcome.complete(message);
             }

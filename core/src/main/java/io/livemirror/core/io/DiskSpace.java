@@ -28,6 +28,8 @@ public final class DiskSpace {
         STORAGE(1),
         /** New changes from senders. */
         CHANGES(3),
+        /** Write buffers that move to the disk. Only an upload frees them, and it needs a temporary file first. */
+        BUFFER_SPILLS(4),
         /** Replaced files that only old snapshots read. */
         PINS(4),
         /** Spill files of queries, and cached copies of objects. */
@@ -86,9 +88,18 @@ public final class DiskSpace {
 
     /** Throws unless storage may write {@code byteCount} more bytes. */
     public void checkRoomForFile(long byteCount) throws IOException {
-        if (byteCount > getAvailableBytes(Use.STORAGE)) {
-            throw new IOException("cannot write %d bytes: the disk has %d free, of which %d are reserved for the log"
-                    .formatted(byteCount, freeBytes, reserveUnitBytes));
+        checkRoomForFile(byteCount, Use.STORAGE);
+    }
+
+    /** Throws unless {@code use} may write {@code byteCount} more bytes. */
+    public void checkRoomForFile(long byteCount, Use use) throws IOException {
+        if (byteCount > getAvailableBytes(use)) {
+            throw new IOException("cannot write %d bytes: the disk has %d free, of which %d are reserved for the log%s"
+                    .formatted(
+                            byteCount,
+                            freeBytes,
+                            use.unitCount * reserveUnitBytes,
+                            use == Use.STORAGE ? "" : " and for uploads"));
         }
     }
 }

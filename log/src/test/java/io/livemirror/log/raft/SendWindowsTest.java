@@ -37,7 +37,10 @@ class SendWindowsTest implements Clock {
             nowNanos += 3_000_000;
             deliverMessages();
         }
-        List<RaftGroup> leaders = nodes.stream().flatMap(node -> node.groups.stream()).filter(RaftGroup::canAppend).toList();
+        List<RaftGroup> leaders = nodes.stream()
+                .flatMap(node -> node.groups.stream())
+                .filter(RaftGroup::canAppend)
+                .toList();
         assertThat(leaders).hasSize(GROUP_COUNT);
 
         leaders.forEach(group -> group.append(new byte[1], new byte[ENTRY_BYTES]));

@@ -76,7 +76,15 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
         if (message instanceof Frame frame) {
             writeFrame(frame, output);
         } else {
-            output.writeBytes(MAPPER.writeValueAsBytes(message));
+            byte[] payload = MAPPER.writeValueAsBytes(message);
+            if (type == DESCRIPTION && payload.length > ChangeBatchCodec.MAX_BATCH_BYTES) {
+                output.setByte(payloadIndex - HEADER_BYTES, FAILURE);
+                payload = MAPPER.writeValueAsBytes(Failure.fromException(new LivemirrorException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the definitions take %d bytes, and a client before release 0.4.0 accepts %d; upgrade the client"
+                                .formatted(payload.length, ChangeBatchCodec.MAX_BATCH_BYTES))));
+            }
+            output.writeBytes(payload);
         }
         output.setInt(payloadIndex - Integer.BYTES, output.writerIndex() - payloadIndex);
     }

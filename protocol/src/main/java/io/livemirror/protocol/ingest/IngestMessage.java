@@ -3,6 +3,7 @@ package io.livemirror.protocol.ingest;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +12,20 @@ import org.jspecify.annotations.Nullable;
 public sealed interface IngestMessage {
     int PROTOCOL_VERSION = 2;
 
-    /** Asks for a {@link Directory} and a {@link Description}, or starts a session that carries any number of sources. */
+    /** Asks for a {@link Directory} and a {@link Description}, or starts a session that carries any number of sources.
+     *
+     * @param acceptsPages whether the client joins a description from several messages, and needs no tables with a source
+     */
     record Request(
             int protocolVersion,
             String user,
             @Nullable String password,
             @Nullable String sourceName,
-            boolean startsSession)
+            boolean startsSession,
+            boolean acceptsPages)
             implements IngestMessage {
         public Request withPassword(String newPassword) {
-            return new Request(protocolVersion, user, newPassword, sourceName, startsSession);
+            return new Request(protocolVersion, user, newPassword, sourceName, startsSession, acceptsPages);
         }
 
         @Override
@@ -33,10 +38,31 @@ public sealed interface IngestMessage {
      * The cluster's tables, and the ingest addresses of its nodes.
      *
      * @param formerColumnIds by table id, the column that had each name before a rename or a drop
+     * @param hasMorePages whether the next message continues this one
      */
     record Description(
-            List<TableSchema> tables, List<String> servers, Map<Integer, Map<String, Integer>> formerColumnIds)
-            implements IngestMessage {}
+            List<TableSchema> tables,
+            List<String> servers,
+            Map<Integer, Map<String, Integer>> formerColumnIds,
+            boolean hasMorePages)
+            implements IngestMessage {
+        public Description(
+                List<TableSchema> tables, List<String> servers, Map<Integer, Map<String, Integer>> formerColumnIds) {
+            this(tables, servers, formerColumnIds, false);
+        }
+
+        public static Description joinPages(List<Description> pages) {
+            if (pages.size() == 1) {
+                return pages.getFirst();
+            }
+            Map<Integer, Map<String, Integer>> formerColumnIds = new HashMap<>();
+            pages.forEach(page -> formerColumnIds.putAll(page.formerColumnIds));
+            return new Description(
+                    pages.stream().flatMap(page -> page.tables.stream()).toList(),
+                    pages.getLast().servers,
+                    formerColumnIds);
+        }
+    }
 
     /**
      * The ingest addresses by node id. A session gets one once it is authenticated, and whenever they change.

@@ -5,7 +5,6 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -17,13 +16,16 @@ import io.livemirror.protocol.ingest.IngestMessage.Request;
 import io.livemirror.protocol.ingest.StreamMessage;
 import io.livemirror.server.security.Authenticator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.net.SocketException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
 
     /** How long a connection may exist without a session, before its request or after its last response. */
     private static final long IDLE_TIMEOUT_SECONDS = 30;
+
+    private static final int MAX_UNRESERVED_COLUMN_COUNT = 4096;
+    private static final Semaphore LARGE_DESCRIPTION_PERMITS = new Semaphore(1, true);
 
     private record Login(String user, ScramExchange exchange) {}
 
@@ -133,16 +138,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             } else {
                 Catalog catalog = source == null ? tryRefreshCatalog() : catalogs.getCatalog();
                 var _ = socket.write(createDirectory(catalog, source == null ? 0 : source.id()));
-                sendLastMessage(new IngestMessage.Description(
-                        catalog.tables().values().stream()
-                                .map(TableDefinition::schema)
-                                .toList(),
-                        catalog.nodes().values().stream()
-                                .map(IngestConnection::formatAddress)
-                                .toList(),
-                        catalog.tables().values().stream()
-                                .collect(Collectors.toMap(
-                                        table -> table.schema().id(), TableDefinition::formerColumnIds))));
+                sendDescription(catalog, request);
             }
         } catch (LivemirrorException e) {
             sendLastMessage(IngestMessage.Failure.fromException(e));
@@ -155,6 +151,40 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                 .orTimeout(REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> catalogs.getCatalog())
                 .join();
+    }
+
+    /** Sends one page at a time. A client without pages gets one message, for which one connection at a time has memory. */
+    private void sendDescription(Catalog catalog, Request request) {
+        boolean hasTables = request.sourceName() == null || !request.acceptsPages();
+        DescriptionPages pages = new DescriptionPages(
+                hasTables ? catalog.tables().values().iterator() : Collections.emptyIterator(),
+                catalog.nodes().values().stream()
+                        .map(IngestConnection::formatAddress)
+                        .toList(),
+                request.acceptsPages() ? DescriptionPages.PAGE_BYTES : Long.MAX_VALUE);
+        IngestMessage.Description page = pages.createNextPage();
+        for (; page.hasMorePages() && socket.isActive(); page = pages.createNextPage()) {
+            waitForWrite(socket.writeAndFlush(page));
+        }
+        if (page.tables().stream().mapToLong(table -> table.columns().size()).sum() <= MAX_UNRESERVED_COLUMN_COUNT) {
+            sendLastMessage(page);
+            return;
+        }
+        LARGE_DESCRIPTION_PERMITS.acquireUninterruptibly();
+        try {
+            if (socket.isActive()) {
+                isEnded = true;
+                waitForWrite(socket.writeAndFlush(page).addListener(_ -> scheduleIdleTimeout()));
+            }
+        } finally {
+            LARGE_DESCRIPTION_PERMITS.release();
+        }
+    }
+
+    private void waitForWrite(ChannelFuture write) {
+        if (!write.awaitUninterruptibly(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+            var _ = socket.close();
+        }
     }
 
     private SourceDefinition findSource(String name, RoleDefinition role) {

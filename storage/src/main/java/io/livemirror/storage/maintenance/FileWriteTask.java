@@ -1,5 +1,6 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.object.ObjectName;
@@ -116,7 +117,8 @@ public final class FileWriteTask extends RowGroupReplacement {
             List<RowSelection> selections, long firstRowId, long endRowId, Consumer<RowGroup> consumer)
             throws IOException {
         SourceObjects objects = context.objects();
-        try (ObjectOutput output = objects.createOutput()) {
+        try (ObjectOutput output =
+                objects.createOutput(term == null ? DiskSpace.Use.BUFFER_SPILLS : DiskSpace.Use.STORAGE)) {
             if (!writeRows(
                     output,
                     selections.stream()

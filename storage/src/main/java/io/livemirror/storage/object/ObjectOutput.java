@@ -4,6 +4,7 @@ import io.livemirror.core.Checksums;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
+import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
@@ -21,6 +22,7 @@ public final class ObjectOutput extends OutputStream {
 
     private final SpillDirectory directory;
     private final Disk disk;
+    private final DiskSpace.Use use;
     private final Path path;
     private final MemorySegment buffer;
     private final CRC32C contentChecksum = new CRC32C();
@@ -30,7 +32,8 @@ public final class ObjectOutput extends OutputStream {
     private long checksummedBytes;
     private boolean isFileRetained;
 
-    ObjectOutput(SpillDirectory directory, Disk disk, Path path) {
+    ObjectOutput(SpillDirectory directory, Disk disk, DiskSpace.Use use, Path path) {
+        this.use = use;
         this.directory = directory;
         this.disk = disk;
         this.path = path;
@@ -135,7 +138,7 @@ public final class ObjectOutput extends OutputStream {
         }
         MemorySegment content = buffer.asSlice(0, bufferedBytes);
         updateChecksum();
-        directory.checkRoomForFile(bufferedBytes);
+        directory.checkRoomForFile(bufferedBytes, use);
         if (isRetained) {
             file.writePaced(flushedBytes, content);
         } else {

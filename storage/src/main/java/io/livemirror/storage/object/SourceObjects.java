@@ -96,6 +96,10 @@ public final class SourceObjects {
         return spillDirectory.createOutput();
     }
 
+    public ObjectOutput createOutput(DiskSpace.Use use) {
+        return spillDirectory.createOutput(use);
+    }
+
     public ObjectName uploadObject(ObjectOutput output, UploadTerm term, ObjectName.Kind kind) throws IOException {
         ObjectName name = term.allocateName(kind);
         output.readContent(content -> objectStore.put(formatKey(name), content));

@@ -38,12 +38,16 @@ public final class SpillDirectory implements AutoCloseable {
     }
 
     public ObjectOutput createOutput() {
-        return new ObjectOutput(this, disk, directory.resolve(nextFileNumber.getAndIncrement() + ".spill"));
+        return createOutput(DiskSpace.Use.STORAGE);
     }
 
-    void checkRoomForFile(long byteCount) throws IOException {
+    ObjectOutput createOutput(DiskSpace.Use use) {
+        return new ObjectOutput(this, disk, use, directory.resolve(nextFileNumber.getAndIncrement() + ".spill"));
+    }
+
+    void checkRoomForFile(long byteCount, DiskSpace.Use use) throws IOException {
         diskSpace.refreshFreeBytes();
-        diskSpace.checkRoomForFile(byteCount);
+        diskSpace.checkRoomForFile(byteCount, use);
     }
 
     synchronized MemorySegment acquireBuffer() {

@@ -256,7 +256,11 @@ final class SourceReplica {
                 recordFailure(session.getFailure());
             }
             close(() -> {});
-        } else if (session != null && (session.isTruncated() || !group.hasJoined() || !shouldKeepServing())) {
+        } else if (session != null
+                && (session.isTruncated()
+                        || session.isStalledBeforeCheckpoint()
+                        || !group.hasJoined()
+                        || !shouldKeepServing())) {
             close(() -> {});
         }
         if (session == null && !isAssignedToServe()) {

@@ -1,7 +1,5 @@
 package io.livemirror.cluster.source.ingest;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
@@ -15,8 +13,10 @@ import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.ingest.StreamMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -145,7 +145,8 @@ public final class ControlWriter {
                 changedSchemas.add(schema);
             }
         }
-        if (changedSchemas.isEmpty() && versions.equals(definitions.tableVersions())
+        if (changedSchemas.isEmpty()
+                && versions.equals(definitions.tableVersions())
                 && catalog.definitionVersion() <= definitions.catalogVersion()) {
             return true;
         }

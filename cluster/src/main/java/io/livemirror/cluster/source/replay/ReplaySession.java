@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
 public final class ReplaySession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplaySession.class);
     private static final long TICK_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
+    /** A store that has had no memory for this long cannot spill, as on a full disk. */
+    private static final long STALL_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(5);
 
     private final RaftGroup group;
     private final GroupLog log;
@@ -70,6 +72,7 @@ public final class ReplaySession {
     private SourceState appliedState;
     private boolean applying;
     private long nextTickMicros;
+    private long progressMicros;
 
     /** The index of the entry that makes this store the uploader, or 0 until {@code uploadControl} has logged it. */
     private long uploadTerm;
@@ -125,6 +128,10 @@ public final class ReplaySession {
         entryShare.shrinkTo(reader.discardLoadedEntries() + countExcessBytes(submittedIndex));
         if (clock.getMicros() >= nextTickMicros && !replayer.hasPendingTick()) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
+            progressMicros = replayer.isPaused() ? progressMicros : clock.getMicros();
+            if (isStalled() && appliedIndex < uploadTerm && uploadTerm <= group.getCommitIndex()) {
+                replayer.startUploadingEarly(uploadTerm);
+            }
             replayer.tick(horizonMicros, schedule.isDue(horizonMicros) && uploadTerm > 0 && guard.permitsCheckpoint());
         }
     }
@@ -200,6 +207,18 @@ public final class ReplaySession {
     /** Returns whether the log has been truncated past the next entry to feed, so that only a restore can continue. */
     public boolean isTruncated() {
         return submittedIndex < log.getSnapshot().index();
+    }
+
+    /**
+     * Returns whether the store waits for memory that only later entries would free, by announcing files, and a restore would
+     * skip to those.
+     */
+    public boolean isStalledBeforeCheckpoint() {
+        return isStalled() && committed.getCheckpointCutIndex() > submittedIndex;
+    }
+
+    private boolean isStalled() {
+        return applying && replayer.isPaused() && clock.getMicros() - progressMicros > STALL_TIMEOUT_MICROS;
     }
 
     public long getSubmittedIndex() {
@@ -355,6 +374,7 @@ public final class ReplaySession {
         @Override
         public void onApplied(Replayer.Work work) {
             applying = true;
+            progressMicros = clock.getMicros();
             appliedIndex = work.lastIndex();
             appliedState = work.state();
             group.markChanged();

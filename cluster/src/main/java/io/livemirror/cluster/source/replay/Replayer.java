@@ -42,7 +42,11 @@ final class Replayer implements StoreListener {
     private @Nullable SourceStore store;
     private volatile boolean isLive;
     private volatile boolean hasPendingTick;
+    private volatile boolean isPaused;
     private boolean closed;
+    /** The last upload term that has started before its entry was applied, or 0. */
+    private long earlyUploadTerm;
+
     private long appliedIndex;
     private SourceState appliedState = SourceState.INITIAL;
     private boolean checkpointDue;
@@ -133,6 +137,24 @@ final class Replayer implements StoreListener {
         });
     }
 
+    /** Returns whether the store has no memory for its queued work. */
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    /**
+     * Lets the store upload before it reaches the committed entry {@code uploadTerm}, which assigns it. It cuts no checkpoint
+     * until then, because it may not know the last committed one.
+     */
+    void startUploadingEarly(long uploadTerm) {
+        execute(openStore -> {
+            if (appliedIndex < uploadTerm && earlyUploadTerm < uploadTerm) {
+                earlyUploadTerm = uploadTerm;
+                setUploadTerm(openStore, uploadTerm);
+            }
+        });
+    }
+
     void stopUploading() {
         execute(openStore -> setUploadTerm(openStore, 0));
     }
@@ -200,11 +222,13 @@ final class Replayer implements StoreListener {
     }
 
     private void advance(SourceStore openStore) {
-        if (!queuedWork.isEmpty() && !openStore.isOverloaded()) {
+        isPaused = !queuedWork.isEmpty() && openStore.isOverloaded();
+        if (!queuedWork.isEmpty() && !isPaused) {
             applyWork(openStore, queuedWork.element());
         }
         if (checkpointDue
                 && checkpointCutIndex < 0
+                && appliedIndex >= earlyUploadTerm
                 && startedItemCount == 0
                 && !appliedState.insideTransaction()
                 && openStore.startCheckpoint()) {
@@ -260,7 +284,12 @@ final class Replayer implements StoreListener {
                 tables.droppedTableIds().forEach(openStore::dropTable);
                 SourceEntryCodec.decodeSchemas(item.body()).forEach(openStore::defineTable);
             }
-            case SourceEntry.AssignUploader _ -> setUploadTerm(openStore, item.assignsThisStore() ? item.index() : 0);
+            case SourceEntry.AssignUploader _ -> {
+                // A term that has started must not start again, which would reuse its names.
+                if (item.index() > earlyUploadTerm) {
+                    setUploadTerm(openStore, item.assignsThisStore() ? item.index() : 0);
+                }
+            }
             case SourceEntry.Announcement _ -> openStore.applyAnnouncement(item.body());
             case SourceEntry.Checkpoint checkpoint -> {
                 openStore.onCheckpointCommitted(checkpoint.name());

@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 
 /** A disk in memory. A power loss drops what is not synced, and a failing write stores a random subset of its blocks. */
 final class SimulatedDisk implements Disk {
+    private DiskSpace reportedSpace = DiskSpace.UNLIMITED;
     private final RandomGenerator random;
     private final SortedMap<Path, Content> files = new TreeMap<>();
     private final SortedMap<Path, Content> durableFiles = new TreeMap<>();
@@ -109,9 +110,13 @@ final class SimulatedDisk implements Disk {
         return ReadableFile.wrapSegment(MemorySegment.ofArray(bytes));
     }
 
+    void setReportedSpace(DiskSpace space) {
+        reportedSpace = space;
+    }
+
     @Override
     public DiskSpace measureSpace(Path directory) {
-        return DiskSpace.UNLIMITED;
+        return reportedSpace;
     }
 
     @Override

@@ -23,6 +23,7 @@ final class SimulatedNode implements Clock {
     /** The size of the live log above which the disk counts as full. */
     long maxLogBytes = Long.MAX_VALUE;
 
+    long storageMemoryBytes = 256 << 20;
     int restoreCount;
 
     /** Null while the node is down. */
