@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.ddl.SourceFinisher;
 import io.livemirror.definition.ddl.SourceStatements;
 import io.livemirror.definition.relation.MetadataCache;
 import io.livemirror.definition.relation.ViewBindings;
@@ -63,10 +64,17 @@ public final class SqlService implements AutoCloseable {
 
         NodeReporter reporter = new NodeReporter(environment, registry);
         statusExchange = new StatusExchange(environment.transport(), environment.catalogService(), reporter);
+        SourceReadiness readiness = new SourceReadiness(statusExchange, environment.resources());
         sourceStatements = new SourceStatements(
                 environment.connectors(),
                 environment.watermarks(),
-                new SourceReadiness(statusExchange, environment.resources())::requireReady);
+                readiness::requireReady,
+                new SourceFinisher(
+                        environment.catalogService(),
+                        environment.connectors(),
+                        environment.watermarks(),
+                        readiness::findQueryProblem,
+                        readiness::findLoadProblem));
         systemTables = new SystemTables(statusExchange, environment.resources());
         statistics = new ClusterStatistics(statusExchange, environment.clock());
         timeoutTask = timer.scheduleWithFixedDelay(

@@ -57,17 +57,23 @@ final class SourceRows {
         }
         ConnectorStatus connector = connectors.get(source.id());
         String error = findError(source, status, connector);
-        List<String> loadingNames = listTableNames(source, TableState.LOADING);
+        String loadProblem = findLoadProblem(source);
         if (error != null) {
             return "it has failed: " + error;
-        } else if (!loadingNames.isEmpty()) {
-            return "it is loading " + String.join(", ", loadingNames);
+        } else if (loadProblem != null) {
+            return loadProblem;
         } else if (connector != null && connector.loadProgress() != null) {
             return "it is loading: " + connector.loadProgress();
         }
         return status.watermarkMicros() == SourceWatermark.NO_WATERMARK && !status.finished()
                 ? "it has no watermark yet"
                 : null;
+    }
+
+    @Nullable
+    String findLoadProblem(SourceDefinition source) {
+        List<String> loadingNames = listTableNames(source, TableState.LOADING);
+        return loadingNames.isEmpty() ? null : "it is loading " + String.join(", ", loadingNames);
     }
 
     /** A source of which no serving replica answers has no rows. */

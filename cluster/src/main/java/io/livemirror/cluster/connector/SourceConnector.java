@@ -2,6 +2,7 @@ package io.livemirror.cluster.connector;
 
 import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.time.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -29,6 +30,11 @@ public interface SourceConnector {
 
     /** Checks, before ALTER SOURCE ... CONNECTION, that the database at {@code origin} continues the history. */
     void checkConnectionChange(int sourceId, SourceOrigin origin);
+
+    /** Returns the database's current time. FINISH waits until the source's watermark has passed it. */
+    default long readClockMicros(SourceOrigin origin) {
+        return Clock.SYSTEM.getWallMicros();
+    }
 
     /**
      * Removes the subscription of {@code origin} if this cluster owns it. The source was dropped, finished or reloaded

@@ -13,6 +13,7 @@ import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.session.MirrorReader;
 import io.livemirror.connector.postgres.session.PostgresSourceOptions;
+import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
@@ -122,6 +123,16 @@ final class PostgresConnector implements SourceConnector {
             throw server.convertFailure(exception);
         } catch (IOException exception) {
             throw new LivemirrorException(SqlState.IO_ERROR, "cannot read the source's state: " + exception, exception);
+        }
+    }
+
+    @Override
+    public long readClockMicros(SourceOrigin origin) {
+        SourceServer server = getServer(origin);
+        try (SourceConnection connection = server.connect(Purpose.CONTROL)) {
+            return HeartbeatEmitter.readClockMicros(connection);
+        } catch (SQLException exception) {
+            throw server.convertFailure(exception);
         }
     }
 

@@ -62,7 +62,7 @@ public final class DefinitionCompiler {
                 // Compiling ACTIVATE checks that the source is ready.
                 statement instanceof ActivateSource activate
                         ? () -> sources.compileActivate(activate, catalog)
-                        : () -> {});
+                        : change.commitCheck());
     }
 
     private static void requirePermission(DefinitionStatement statement, @Nullable RoleDefinition role) {
@@ -89,7 +89,7 @@ public final class DefinitionCompiler {
             case ActivateSource activate -> sources.compileActivate(activate, catalog);
             case ReloadSource reload -> SourceStatements.compileSourceReload(reload);
             case ResumeSource resume -> sources.compileResume(resume);
-            case FinishSource finish -> SourceStatements.compileFinish(finish);
+            case FinishSource finish -> sources.compileFinish(finish, catalog);
             case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);
             case ReloadSourceTable reload -> SourceStatements.compileReload(reload, searchPath);
             case CreateRole create -> RoleStatements.compileCreate(create);

@@ -55,12 +55,15 @@ public final class SourceStatements {
     private final ConnectorHost connectors;
     private final ClusterWatermarks watermarks;
     private final BiConsumer<Catalog, SourceDefinition> readinessCheck;
+    private final SourceFinisher finisher;
 
     /** {@code readinessCheck} fails for a staged source that would make queries fail. */
     public SourceStatements(
             ConnectorHost connectors,
             ClusterWatermarks watermarks,
-            BiConsumer<Catalog, SourceDefinition> readinessCheck) {
+            BiConsumer<Catalog, SourceDefinition> readinessCheck,
+            SourceFinisher finisher) {
+        this.finisher = finisher;
         this.readinessCheck = readinessCheck;
         this.connectors = connectors;
         this.watermarks = watermarks;
@@ -149,11 +152,8 @@ public final class SourceStatements {
                         .withStaged(false)));
     }
 
-    static CatalogChange compileFinish(FinishSource finish) {
-        return new CatalogChange(
-                "ALTER SOURCE",
-                (editor, _) -> editor.putSource(CatalogObjects.getSource(editor.getCatalog(), finish.name())
-                        .withFinished(true)));
+    CatalogChange compileFinish(FinishSource finish, Catalog catalog) {
+        return finisher.compileFinish(CatalogObjects.getSource(catalog, finish.name()), finish.isForced());
     }
 
     CatalogChange compileConnectionChange(SetSourceConnection change, Catalog catalog) {

@@ -77,7 +77,7 @@ public sealed interface DefinitionStatement extends Statement {
 
     record ActivateSource(String name) implements DefinitionStatement {}
 
-    record FinishSource(String name) implements DefinitionStatement {}
+    record FinishSource(String name, boolean isForced) implements DefinitionStatement {}
 
     record SetSourceConnection(String name, String url, boolean reloads) implements DefinitionStatement {}
 

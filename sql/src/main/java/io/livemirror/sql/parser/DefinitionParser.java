@@ -126,7 +126,7 @@ final class DefinitionParser {
         if (tokens.accept("activate")) {
             return new ActivateSource(name);
         } else if (tokens.accept("finish")) {
-            return new FinishSource(name);
+            return new FinishSource(name, tokens.accept("force"));
         } else if (tokens.accept("connection")) {
             return new SetSourceConnection(name, tokens.readString(), tokens.accept("reload"));
         } else if (tokens.accept("resume")) {

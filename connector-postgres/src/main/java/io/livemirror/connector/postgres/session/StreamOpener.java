@@ -160,6 +160,12 @@ final class StreamOpener {
      * source's rows meanwhile, so its clock alone is a valid heartbeat, and the cluster's snapshot advances.
      */
     private void discardRows(MappingState state, long stateId) throws SQLException, InterruptedException {
+        if (log.getSavedPosition().offset() != NO_LSN) {
+            new SnapshotGuard(context)
+                    .announceReloads(state.tables().values().stream()
+                            .map(TableMapping::tableId)
+                            .toList());
+        }
         for (TableMapping mapping : state.tables().values()) {
             TableDefinition table = context.catalogs().getCatalog().tables().get(mapping.tableId());
             if (table != null) {

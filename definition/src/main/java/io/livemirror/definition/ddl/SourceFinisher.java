@@ -1,0 +1,198 @@
+package io.livemirror.definition.ddl;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.SourceOrigin;
+import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.cluster.connector.ConnectorHost;
+import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles ALTER SOURCE ... FINISH. A finished source cannot be repaired, so it must have its database's commits and no
+ * incomplete table. A connector raises {@link TableOrigin#validFromMicros} before it discards a table's rows, so the catalog
+ * orders that with the statement's commit.
+ */
+public final class SourceFinisher {
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long PROBLEM_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int PROGRESS_TIMEOUT_SECONDS = 60;
+    private static final int MAX_ATTEMPT_COUNT = 10;
+    private static final String FORCE_ADVICE =
+            "; repair that and retry, or run ALTER SOURCE ... FINISH FORCE to keep only what is already mirrored";
+    private static final String TABLE_ADVICE = "; retry once that is resolved, or drop the table or the source";
+
+    /** Blocks for the nodes' reports, and returns a clause that describes a problem of the source, or null. */
+    @FunctionalInterface
+    public interface ProblemFinder {
+        @Nullable
+        String findProblem(Catalog catalog, SourceDefinition source);
+    }
+
+    private final CatalogService catalogs;
+    private final ConnectorHost connectors;
+    private final ClusterWatermarks watermarks;
+    private final ProblemFinder queryProblems;
+    private final ProblemFinder loadProblems;
+
+    /** {@code queryProblems} finds any failure or load, and {@code loadProblems} only a load. */
+    public SourceFinisher(
+            CatalogService catalogs,
+            ConnectorHost connectors,
+            ClusterWatermarks watermarks,
+            ProblemFinder queryProblems,
+            ProblemFinder loadProblems) {
+        this.catalogs = catalogs;
+        this.connectors = connectors;
+        this.watermarks = watermarks;
+        this.queryProblems = queryProblems;
+        this.loadProblems = loadProblems;
+    }
+
+    CatalogChange compileFinish(SourceDefinition source, boolean isForced) {
+        AtomicReference<Catalog> checked = new AtomicReference<>(checkSource(source, isForced));
+        return new CatalogChange(
+                "ALTER SOURCE",
+                (editor, _) -> {
+                    SourceDefinition current = CatalogObjects.getSource(editor.getCatalog(), source.name());
+                    if (!current.finished()
+                            && hasChanged(Objects.requireNonNull(checked.get()), editor.getCatalog(), current)) {
+                        throw createConflict(source);
+                    }
+                    editor.putSource(current.withFinished(true));
+                },
+                (_, _, _) -> Set.of(),
+                () -> checked.set(checkSource(source, isForced)));
+    }
+
+    /** Returns the catalog under which the source was found complete. */
+    private Catalog checkSource(SourceDefinition named, boolean isForced) {
+        for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+            Catalog catalog = catalogs.refresh();
+            SourceDefinition source = catalog.sources().get(named.id());
+            if (source == null || source.finished()) {
+                return catalog;
+            }
+            SourceOrigin origin = source.origin();
+            if (origin != null && !isForced) {
+                waitForWatermark(catalog, source, readTargetMicros(catalog, source, origin));
+            }
+            requireNoProblem(source, loadProblems.findProblem(catalog, source), TABLE_ADVICE);
+            if (origin != null && !isForced) {
+                requireNoProblem(source, queryProblems.findProblem(catalog, source), TABLE_ADVICE);
+            }
+            if (!hasChanged(catalog, catalogs.refresh(), source)) {
+                requireNoProblem(source, origin == null ? null : findBindingProblem(catalog, source), TABLE_ADVICE);
+                return catalog;
+            }
+        }
+        throw createConflict(named);
+    }
+
+    /** Returns a time after the database's commits so far, and after the DDL that the connector has read. */
+    private long readTargetMicros(Catalog catalog, SourceDefinition source, SourceOrigin origin) {
+        requireNoProblem(source, origin.isPaused(catalog) ? "it is paused until RESUME" : null, FORCE_ADVICE);
+        long clockMicros;
+        try {
+            clockMicros = connectors.getConnector(origin.connectorName()).readClockMicros(origin);
+        } catch (LivemirrorException exception) {
+            throw createRefusal(source, "its last commits cannot be read: " + exception.getMessage() + FORCE_ADVICE);
+        }
+        return catalog.tables().keySet().stream()
+                .mapToLong(tableId -> getValidFromMicros(catalog, tableId, source))
+                .filter(micros -> micros != TableOrigin.UNSEEN)
+                .reduce(clockMicros, Math::max);
+    }
+
+    private void waitForWatermark(Catalog catalog, SourceDefinition source, long targetMicros) {
+        long reachedMicros = SourceWatermark.NO_WATERMARK;
+        long progressNanos = System.nanoTime();
+        long checkNanos = progressNanos;
+        for (long micros = getWatermarkMicros(source); micros < targetMicros; micros = getWatermarkMicros(source)) {
+            long nowNanos = System.nanoTime();
+            if (micros > reachedMicros) {
+                reachedMicros = micros;
+                progressNanos = nowNanos;
+                checkNanos = nowNanos;
+            } else if (nowNanos - progressNanos > TimeUnit.SECONDS.toNanos(PROGRESS_TIMEOUT_SECONDS)) {
+                throw createRefusal(
+                        source, "its watermark has not advanced for " + PROGRESS_TIMEOUT_SECONDS + " s" + FORCE_ADVICE);
+            } else if (nowNanos - checkNanos > PROBLEM_CHECK_NANOS) {
+                requireNoProblem(source, queryProblems.findProblem(catalog, source), FORCE_ADVICE);
+                checkNanos = nowNanos;
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+    }
+
+    /** Returns the lowest replica's, because any replica can be the one that reports the tables' states. */
+    private long getWatermarkMicros(SourceDefinition source) {
+        SourceWatermark watermark = watermarks.getCurrentView().findSource(source.id());
+        return watermark == null || watermark.replicas().isEmpty()
+                ? SourceWatermark.NO_WATERMARK
+                : watermark.replicas().getLast().watermarkMicros();
+    }
+
+    private @Nullable String findBindingProblem(Catalog catalog, SourceDefinition source) {
+        for (TableDefinition table : catalog.tables().values()) {
+            int tableId = table.schema().id();
+            TableOrigin origin = catalog.bindings().getOrigin(tableId);
+            TableBinding binding = Objects.requireNonNullElse(origin.findBinding(source.id()), TableBinding.NONE);
+            if (getValidFromMicros(catalog, tableId, source) > getWatermarkMicros(source)
+                    || binding.problem() != null
+                    || binding.columns().stream()
+                            .anyMatch(column -> column.problem() != null
+                                    && origin.sourceColumnNames().containsValue(column.name()))) {
+                return "its rows of table " + table.schema().formatName() + " are incomplete";
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether the source's connector can have discarded rows between the two catalogs, or is about to. */
+    private static boolean hasChanged(Catalog checked, Catalog current, SourceDefinition source) {
+        return !Objects.equals(findOrigin(checked, source), findOrigin(current, source))
+                || current.tables().keySet().stream()
+                        .anyMatch(tableId -> getValidFromMicros(checked, tableId, source)
+                                != getValidFromMicros(current, tableId, source));
+    }
+
+    private static @Nullable SourceOrigin findOrigin(Catalog catalog, SourceDefinition source) {
+        SourceDefinition found = catalog.sources().get(source.id());
+        return found == null ? null : found.origin();
+    }
+
+    private static long getValidFromMicros(Catalog catalog, int tableId, SourceDefinition source) {
+        return catalog.bindings().getOrigin(tableId).validFromMicros().getOrDefault(source.id(), Long.MIN_VALUE);
+    }
+
+    private static void requireNoProblem(SourceDefinition source, @Nullable String problem, String advice) {
+        if (problem != null) {
+            throw createRefusal(source, problem + advice);
+        }
+    }
+
+    private static LivemirrorException createRefusal(SourceDefinition source, String cause) {
+        return new LivemirrorException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "source \"%s\" cannot be finished, because %s".formatted(source.name(), cause));
+    }
+
+    private static LivemirrorException createConflict(SourceDefinition source) {
+        return new LivemirrorException(
+                SqlState.SERIALIZATION_FAILURE,
+                "source \"%s\" cannot be finished, because it or one of its tables changed meanwhile; retry FINISH in a transaction of its own"
+                        .formatted(source.name()));
+    }
+}
