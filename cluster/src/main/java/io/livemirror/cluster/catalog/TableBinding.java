@@ -62,6 +62,15 @@ public record TableBinding(
         return new TableBinding(name, columns, keyColumnIds, columnIds, problem, published);
     }
 
+    public TableBinding withColumnName(int columnId, String columnName) {
+        List<Column> renamed = columns.stream()
+                .map(column -> column.columnId == columnId
+                        ? new Column(columnName, column.type, columnId, column.problem)
+                        : column)
+                .toList();
+        return new TableBinding(name, renamed, keyColumnIds, releasedColumnIds, problem, published);
+    }
+
     public TableBinding withProblem(String tableName, String message, boolean isPublished) {
         return new TableBinding(tableName, columns, Set.of(), releasedColumnIds, message, isPublished);
     }

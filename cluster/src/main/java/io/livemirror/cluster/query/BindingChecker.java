@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a scan of a table or a column that one of the query's source databases has, but does not fill. */
 final class BindingChecker {
@@ -62,6 +63,8 @@ final class BindingChecker {
                     "relation \"%s\" does not exist until its staged source is activated".formatted(tableName));
         }
         Map<String, Integer> columnIds = mapSourceNames(scan, origin);
+        Map<String, Integer> defaultedColumnIds = new HashMap<>(columnIds);
+        defaultedColumnIds.values().removeIf(columnId -> !hasSourceDefault(scan, columnId, origin, catalog));
         IdentityHashMap<TableBinding, Optional<String>> problems = new IdentityHashMap<>();
         for (SourceDefinition source : snapshot.getSources()) {
             TableBinding binding = origin.findBinding(source.id());
@@ -70,6 +73,9 @@ final class BindingChecker {
                     ? null
                     : problems.computeIfAbsent(binding, _ -> findProblem(binding, columnIds))
                             .orElse(null);
+            if (problem == null && binding != null && source.origin() != null && !source.finished()) {
+                problem = findMissingColumn(binding, defaultedColumnIds);
+            }
             if (origin.awaitedSourceIds().contains(source.id())) {
                 problem =
                         "another source got it in a migration that renamed a table; run that migration on this source too, or run ALTER SOURCE ... RELOAD TABLE if it will not have the table";
@@ -94,6 +100,31 @@ final class BindingChecker {
             }
         }
         return columnIds;
+    }
+
+    /** Returns whether a source fills the column, and rows without it show a value. That is only the first shard's default. */
+    private static boolean hasSourceDefault(TableScan scan, int columnId, TableOrigin origin, Catalog catalog) {
+        return scan.table()
+                                .columns()
+                                .get(scan.table().findColumnIndex(columnId))
+                                .defaultText()
+                        != null
+                && origin.groups().stream()
+                        .anyMatch(group -> group.binding().findColumn(columnId) != null
+                                && group.sourceIds().stream()
+                                        .map(id -> catalog.sources().get(id))
+                                        .anyMatch(source ->
+                                                source != null && source.origin() != null && !source.staged()));
+    }
+
+    private static @Nullable String findMissingColumn(TableBinding binding, Map<String, Integer> columnIds) {
+        for (Map.Entry<String, Integer> column : columnIds.entrySet()) {
+            if (binding.findColumn(column.getValue()) == null) {
+                return "another source has added column \"%s\" with a default; run that migration on this source too, or drop the mirrored column"
+                        .formatted(column.getKey());
+            }
+        }
+        return null;
     }
 
     private static Optional<String> findProblem(TableBinding binding, Map<String, Integer> columnIds) {

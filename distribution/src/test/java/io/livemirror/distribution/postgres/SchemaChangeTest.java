@@ -2,6 +2,7 @@ package io.livemirror.distribution.postgres;
 
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
@@ -40,8 +41,10 @@ class SchemaChangeTest extends MirrorTestBase {
         assertEqualNow(shard, "TABLE item");
 
         second.execute("INSERT INTO item VALUES (-5, 'new', 3, 'ok', 'y'); UPDATE item SET amount = 0 WHERE id = 2");
-        assertThat(queryMirror(second, "SELECT id, total, priority FROM item WHERE id IN (-5, 2)"))
-                .containsExactlyInAnyOrder("-5|3|5", "2|0|5");
+        assertThat(queryMirror(second, "SELECT id, total FROM item WHERE id IN (-5, 2)"))
+                .containsExactlyInAnyOrder("-5|3", "2|0");
+        assertThatThrownBy(() -> queryMirror(second, "SELECT priority FROM item"))
+                .hasMessageContaining("run that migration on this source too");
         second.execute(migration);
         assertEqualNow(second, "TABLE item");
         assertThat(countChanges(shard) + countChanges(second)).isLessThan(2 * ROW_COUNT + 100);

@@ -34,7 +34,7 @@ public final class AffectedTables {
             // A table with a problem refuses every query.
             if (mapping.tableId() != 0
                     && mapping.problem() == null
-                    && (current == null || new ChangeClassifier(mapping, current, sizes).changesAnswers())) {
+                    && (current == null || new ChangeClassifier(mapping, current, sizes, _ -> true).changesAnswers())) {
                 tableIds.add(mapping.tableId());
             }
         }

@@ -16,6 +16,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +32,13 @@ final class ChangeClassifier {
     private final PublishedTable previous;
     private final PublishedTable current;
     private final MemberSizes sizes;
+    private final IntPredicate canMask;
     private final SortedSet<String> purgeConditions = new TreeSet<>();
     private final Map<RowMask.Range, String> removedRanges = new LinkedHashMap<>();
 
-    ChangeClassifier(TableMapping mapping, PublishedTable current, MemberSizes sizes) {
+    /** {@code canMask} tests whether a mirrored column stores the source's integers and times as they are. */
+    ChangeClassifier(TableMapping mapping, PublishedTable current, MemberSizes sizes, IntPredicate canMask) {
+        this.canMask = canMask;
         this.mapping = mapping;
         this.previous = mapping.source();
         this.current = current;
@@ -63,6 +69,9 @@ final class ChangeClassifier {
                     .equals(version.getValue())) {
                 return "DDL replaced its " + version.getKey() + ", so the stream may have omitted changes";
             }
+        }
+        if (hasLostNamedObject()) {
+            return "an object that its values can name was dropped";
         }
         int alteredCount = 0;
         boolean hasNewColumn = false;
@@ -146,6 +155,15 @@ final class ChangeClassifier {
                 .mapToInt(column -> Integer.parseUnsignedInt(column.rowVersion()))
                 .findFirst()
                 .orElse(earlierXid);
+    }
+
+    /** A value of a type such as regclass shows the OID once its object is gone. The names also go with the last such column. */
+    private boolean hasLostNamedObject() {
+        Predicate<String> isObjectName = Pattern.compile("name of object \\d+").asMatchPredicate();
+        return previous.versions().keySet().stream()
+                        .anyMatch(isObjectName.and(name -> !current.versions().containsKey(name)))
+                && (current.versions().keySet().stream().anyMatch(isObjectName)
+                        || listColumnNumbers(current).containsAll(listColumnNumbers(previous)));
     }
 
     /** Returns whether a column before {@code added} existed only between the readings. */
@@ -234,7 +252,7 @@ final class ChangeClassifier {
         }
         String condition = MemberConditions.formatCondition(mapping, table, oid);
         RowMask.Range range = MemberConditions.findRange(mapping, table, oid);
-        if (condition != null && range != null) {
+        if (condition != null && range != null && canMask.test(range.columnId())) {
             removedRanges.put(range, condition);
         } else if (condition != null) {
             purgeConditions.add(condition);

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.schema;
 
+import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
@@ -12,6 +13,7 @@ import io.livemirror.definition.ddl.TableEditor;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,9 @@ final class ColumnMatcher {
     private final List<TableBinding> peers;
     private final Map<Integer, Integer> columnIds = new HashMap<>();
 
+    /** The dropped columns that a new column must not take over. */
+    private final Set<Integer> retiredColumnIds = new HashSet<>();
+
     /** {@code previous} is null unless it maps the same relation to the same columns. */
     ColumnMatcher(MirroredTable mirrored, PublishedTable table, @Nullable TableMapping previous) {
         this.mirrored = mirrored;
@@ -41,6 +46,11 @@ final class ColumnMatcher {
 
     /** Returns the column id for each {@code attnum}, or 0 for an excluded column. It adds the columns that are missing. */
     Map<Integer, Integer> matchColumns() {
+        for (PublishedColumn column : table.columns()) {
+            if (previous != null && previous.source().findColumn(column.number()) == null) {
+                retiredColumnIds.addAll(mirrored.retireDroppedColumns(column.name()));
+            }
+        }
         for (PublishedColumn column : table.columns()) {
             int namesakeId = mirrored.findVisibleColumnId(column.name());
             if (getPreviousName(column).equals(column.name())
@@ -140,7 +150,9 @@ final class ColumnMatcher {
     }
 
     private void claimColumn(PublishedColumn column, int columnId) {
-        if (mirrored.findColumn(columnId) != null && !columnIds.containsValue(columnId)) {
+        if (mirrored.findColumn(columnId) != null
+                && !columnIds.containsValue(columnId)
+                && !retiredColumnIds.contains(columnId)) {
             columnIds.putIfAbsent(column.number(), columnId);
         }
     }
@@ -167,7 +179,10 @@ final class ColumnMatcher {
         if (previousId != 0 && previousId != columnId) {
             mirrored.origin.bindings.replaceAll((_, binding) -> {
                 TableBinding.Column old = binding.findColumn(previousId);
-                return old == null || old.name().equals(column.name()) || binding.findColumn(columnId) != null
+                return old == null
+                                || old.name().equals(column.name())
+                                || old.name().equals(HiddenColumns.formatName(previousId))
+                                || binding.findColumn(columnId) != null
                         ? binding
                         : binding.withReleasedColumnIds(
                                 Stream.concat(binding.releasedColumnIds().stream(), Stream.of(columnId))

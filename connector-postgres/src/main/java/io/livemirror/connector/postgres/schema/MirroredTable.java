@@ -107,6 +107,25 @@ final class MirroredTable {
                 .orElse(0);
     }
 
+    /**
+     * Takes {@code name} from the columns that finished sources have under it, and that the reconciling source dropped in
+     * an earlier reading. Their values stay hidden. Returns those columns.
+     */
+    Set<Integer> retireDroppedColumns(String name) {
+        Set<Integer> retiredIds = new HashSet<>();
+        origin.bindings.replaceAll((id, binding) -> {
+            int columnId = binding.findColumnId(name);
+            if (!isAlterable()
+                    || !Objects.requireNonNull(catalog.sources().get(id)).finished()
+                    || !oldBinding.releasedColumnIds().contains(columnId)) {
+                return binding;
+            }
+            retiredIds.add(columnId);
+            return binding.withColumnName(columnId, HiddenColumns.formatName(columnId));
+        });
+        return retiredIds;
+    }
+
     int addHiddenColumn(DataType type, @Nullable String defaultText) {
         editor.addColumn(new ColumnSchema(0, HiddenColumns.formatName(0), type, true, defaultText));
         int columnId = editor.getColumns().getLast().id();

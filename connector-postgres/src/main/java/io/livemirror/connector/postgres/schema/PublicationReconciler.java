@@ -260,7 +260,8 @@ public final class PublicationReconciler {
         if (table.keyProblem() != null && !table.hasPublishedKey()) {
             throw new LivemirrorException(SqlState.INVALID_TABLE_DEFINITION, "it " + table.keyProblem());
         }
-        int tableId = SourceStatements.createPublishedTable(editor, table.createSchema(), isStaged())
+        Set<String> excludedNames = listExcludedNames(table, previous);
+        int tableId = SourceStatements.createPublishedTable(editor, table.createSchema(excludedNames), isStaged())
                 .schema()
                 .id();
         TableOrigin.Builder origin =
@@ -271,17 +272,30 @@ public final class PublicationReconciler {
             origin.awaitedSourceIds.addAll(
                     new TableOrigin.Builder(base.bindings().getOrigin(findCurrentTableId(previous)), base)
                             .bindings.keySet());
-            origin.excludedColumnNames.addAll(
-                    base.bindings().getOrigin(findCurrentTableId(previous)).excludedColumnNames());
         }
-        for (TableMapping parent : input.mappings.values()) {
-            if (isMember(table, Stream.of(parent.source()))) {
-                origin.excludedColumnNames.addAll(
-                        base.bindings().getOrigin(findCurrentTableId(parent)).excludedColumnNames());
-            }
-        }
+        origin.excludedColumnNames.addAll(excludedNames);
         editor.putOrigin(tableId, origin.build());
         return tableId;
+    }
+
+    /** A new mirrored table omits the columns that an operator has dropped from the tables which had or have its rows. */
+    private Set<String> listExcludedNames(PublishedTable table, @Nullable TableMapping previous) {
+        List<TableMapping> predecessors = new ArrayList<>(input.mappings.values().stream()
+                .filter(parent -> isMember(table, Stream.of(parent.source())))
+                .toList());
+        input.publication.tables().stream()
+                .filter(parent -> isMember(table, Stream.of(parent)) && mappingsByOid.containsKey(parent.oid()))
+                .forEach(parent -> predecessors.add(mappingsByOid.get(parent.oid())));
+        Set<String> names = new HashSet<>();
+        if (previous != null) {
+            predecessors.add(previous);
+            table.columns().stream()
+                    .filter(column -> Objects.equals(previous.columnIds().get(column.number()), 0))
+                    .forEach(column -> names.add(column.name()));
+        }
+        predecessors.forEach(mapping -> names.addAll(
+                base.bindings().getOrigin(findCurrentTableId(mapping)).excludedColumnNames()));
+        return names;
     }
 
     private void handleUnpublished(String name, TableMapping mapping) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,11 @@ public final class PushedBindings {
     /** Reads the mirror. */
     @FunctionalInterface
     public interface ValueCounter {
-        /** Returns, by column id, the source's rows whose value is not the default. An unknown count is absent. */
-        Map<Integer, Long> countValues(TableSchema table, String sourceName);
+        /**
+         * Returns, by column id, the source's rows whose value is not the default. An unknown count is absent. Unless
+         * {@code unfilledColumnId} is 0, only the rows with the default in that column count.
+         */
+        Map<Integer, Long> countValues(TableSchema table, String sourceName, int unfilledColumnId);
     }
 
     private PushedBindings() {}
@@ -53,11 +57,13 @@ public final class PushedBindings {
             TableOrigin.Builder origin =
                     new TableOrigin.Builder(catalog.bindings().getOrigin(mapping.tableId()), catalog);
             for (SourceDefinition source : pushedSources) {
-                Map<Integer, Long> valueCounts = input.valueCounter().countValues(table.schema(), source.name());
+                IntFunction<Map<Integer, Long>> counter =
+                        columnId -> input.valueCounter().countValues(table.schema(), source.name(), columnId);
+                Map<Integer, Long> valueCounts = counter.apply(0);
                 TableBinding old = origin.bindings.getOrDefault(source.id(), TableBinding.NONE);
                 Map<Integer, String> names = mapFilledColumns(table.schema(), origin, old, valueCounts);
                 if (migrated != null) {
-                    followBackfills(mapping, migrated, valueCounts, names);
+                    followBackfills(mapping, migrated, counter, names);
                 }
                 List<TableBinding.Column> columns = table.schema().columns().stream()
                         .filter(column -> names.containsKey(column.id()))
@@ -105,18 +111,23 @@ public final class PushedBindings {
     }
 
     /**
-     * A sender has run the backfill too if the column that takes over a name has at least as many of its values as the
-     * column that had the name. Its values then move as those of the database do.
+     * A sender has run the backfill too if the column that takes over a name has a value in each row in which the
+     * column that had the name has one. Its values then move as those of the database do.
      */
     private static void followBackfills(
-            TableMapping mapping, PublishedTable migrated, Map<Integer, Long> valueCounts, Map<Integer, String> names) {
+            TableMapping mapping,
+            PublishedTable migrated,
+            IntFunction<Map<Integer, Long>> counter,
+            Map<Integer, String> names) {
         Map<Integer, String> newNames = new HashMap<>();
         migrated.columns()
                 .forEach(column -> newNames.put(mapping.columnIds().getOrDefault(column.number(), 0), column.name()));
         Map.copyOf(names)
                 .forEach((oldId, name) -> newNames.forEach((newId, newName) -> {
                     if (newName.equals(name)
-                            && valueCounts.getOrDefault(newId, 0L) >= valueCounts.getOrDefault(oldId, Long.MAX_VALUE)) {
+                            && newId != 0
+                            && !newId.equals(oldId)
+                            && Objects.equals(counter.apply(newId).get(oldId), 0L)) {
                         names.compute(oldId, (_, _) -> newNames.get(oldId));
                         names.put(newId, name);
                     }

@@ -15,6 +15,7 @@ import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.ddl.TypeWidening;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -79,7 +80,7 @@ final class TableReconciler {
         Map<Integer, String> typeProblems = new HashMap<>();
         for (PublishedColumn column : table.columns()) {
             ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
-            String typeProblem = target == null ? null : followType(column, target);
+            String typeProblem = target == null ? null : followType(column, target, previous);
             if (target != null && typeProblem == null && mirrored.isAlterable()) {
                 typeProblem = mergeTextTypes(target.id());
             }
@@ -116,7 +117,7 @@ final class TableReconciler {
                 && previous.reloadCount() == reloadCount
                 && !isReplaced
                 && !isUnseen) {
-            ChangeClassifier classifier = new ChangeClassifier(previous, table, input.sizes());
+            ChangeClassifier classifier = new ChangeClassifier(previous, table, input.sizes(), this::canMask);
             reloadCause = classifier.findReloadCause();
             for (PublishedColumn column : table.columns()) {
                 ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
@@ -169,6 +170,12 @@ final class TableReconciler {
                 wasMember,
                 ambiguousXid);
         return new Result(mapping.withLoaded(isLoaded), reloadCause, isLoaded ? fills : List.of());
+    }
+
+    /** Another shard can have made the column numeric, which stores an integer with a scale. */
+    private boolean canMask(int columnId) {
+        ColumnSchema column = mirrored.findColumn(columnId);
+        return column != null && column.type().kind() != TypeKind.NUMERIC;
     }
 
     /** Earlier releases recorded only the former names of dropped columns. */
@@ -250,7 +257,7 @@ final class TableReconciler {
     }
 
     /** Returns why {@code target} cannot hold the values of {@code column}, or null if it can. */
-    private @Nullable String followType(PublishedColumn column, ColumnSchema target) {
+    private @Nullable String followType(PublishedColumn column, ColumnSchema target, @Nullable TableMapping previous) {
         DataType type = column.type();
         TableBinding.Column old = mirrored.oldBinding.findColumn(target.id());
         boolean fits = TypeWidening.isWidening(type, target.type());
@@ -260,6 +267,9 @@ final class TableReconciler {
                 && !hasSameText(type, target.type());
         if (fits && !isNarrowed) {
             return null;
+        }
+        if (hasUnknownTimeZone(column, target, previous)) {
+            return formatTypeProblem(type, target, tryReplacement(false));
         }
         if (!fits && mirrored.isAlterable() && mirrored.editor.canWidenColumn(target.name(), type)) {
             mirrored.editor.widenColumn(target.name(), type);
@@ -274,10 +284,28 @@ final class TableReconciler {
         if (remedy == null) {
             mirrored.editor.redefineType(target.name(), commonType.orElseThrow());
         }
-        return remedy == null || fits
-                ? null
-                : "has type %s, but the mirrored column has type %s; %s"
-                        .formatted(type.formatName(), target.type().formatName(), remedy);
+        return remedy == null || fits ? null : formatTypeProblem(type, target, remedy);
+    }
+
+    private static String formatTypeProblem(DataType type, ColumnSchema target, @Nullable String remedy) {
+        return "has type %s, but the mirrored column has type %s; %s"
+                .formatted(type.formatName(), target.type().formatName(), remedy);
+    }
+
+    /** Only a change to timestamptz without a rewrite shows that the timestamps which other shards still have are in UTC. */
+    private boolean hasUnknownTimeZone(PublishedColumn column, ColumnSchema target, @Nullable TableMapping previous) {
+        if (column.type().kind() != TypeKind.TIMESTAMPTZ
+                || target.type().kind() != TypeKind.TIMESTAMP
+                || listActiveTypes(target.id()).stream().noneMatch(type -> type.kind() == TypeKind.TIMESTAMP)) {
+            return false;
+        }
+        PublishedColumn old = previous == null ? null : previous.source().findColumn(column.number());
+        return previous == null
+                || old == null
+                || old.type().kind() != TypeKind.TIMESTAMP
+                || previous.source().fileNodes().entrySet().stream()
+                        .anyMatch(file -> !file.getValue()
+                                .equals(table.fileNodes().getOrDefault(file.getKey(), file.getValue())));
     }
 
     /** Gives a column that is stored as text the meaning that it has on all sources. Returns why there is none, or null. */

@@ -237,7 +237,7 @@ final class FollowedTables {
         }
         ColumnFiller filler = new ColumnFiller(context, this);
         Map<Integer, Boolean> irreplaceable = new HashMap<>();
-        Map<Map.Entry<TableSchema, String>, Map<Integer, Long>> valueCounts = new HashMap<>();
+        Map<List<Object>, Map<Integer, Long>> valueCounts = new HashMap<>();
         PublicationReconciler.Input input = new PublicationReconciler.Input(
                 context.sourceId(),
                 publication,
@@ -246,8 +246,9 @@ final class FollowedTables {
                 reconciledCatalog,
                 context::getReloadCount,
                 tableId -> irreplaceable.computeIfAbsent(tableId, context.mirror()::hasIrreplaceableRows),
-                (table, sourceName) -> valueCounts.computeIfAbsent(
-                        Map.entry(table, sourceName), _ -> context.mirror().countValues(table, sourceName)),
+                (table, sourceName, columnId) -> valueCounts.computeIfAbsent(
+                        List.of(table, sourceName, columnId),
+                        _ -> context.mirror().countValues(table, sourceName, columnId)),
                 filler,
                 isStreamCurrent,
                 this::getNextMicros);

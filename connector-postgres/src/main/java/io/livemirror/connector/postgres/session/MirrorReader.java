@@ -12,6 +12,7 @@ import io.livemirror.cluster.query.QueryResult;
 import io.livemirror.cluster.query.SnapshotOptions;
 import io.livemirror.cluster.query.StatementRestartException;
 import io.livemirror.connector.postgres.schema.Purge;
+import io.livemirror.connector.postgres.schema.PushedBindings;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -82,19 +83,18 @@ public final class MirrorReader {
         return !batches.isEmpty();
     }
 
-    /** Returns, by column id, the source's rows whose value is not the default, or nothing if the source cannot be read. */
-    Map<Integer, Long> countValues(TableSchema table, String sourceName) {
+    /** See {@link PushedBindings.ValueCounter}. It returns nothing if the source cannot be read. */
+    Map<Integer, Long> countValues(TableSchema table, String sourceName, int unfilledColumnId) {
         String items = table.columns().stream()
-                .map(column -> column.defaultText() == null
-                        ? "count(%s)".formatted(Purge.formatColumnName(column.id()))
-                        : "count(*) FILTER (WHERE %s::text IS DISTINCT FROM '%s')"
-                                .formatted(
-                                        Purge.formatColumnName(column.id()),
-                                        formatDefaultAsText(column).replace("'", "''")))
+                .map(column -> "count(*) FILTER (WHERE %s)".formatted(formatHasValue(column)))
                 .collect(Collectors.joining(", "));
+        String filter = table.columns().stream()
+                .filter(column -> column.id() == unfilledColumnId)
+                .map(column -> "WHERE NOT (%s)".formatted(formatHasValue(column)))
+                .collect(Collectors.joining());
         Map<Integer, Long> counts = new HashMap<>();
         try {
-            readRows(table, sourceName, items, "", SnapshotOptions.NO_MIN_TIMESTAMP, (_, batch) -> {
+            readRows(table, sourceName, items, filter, SnapshotOptions.NO_MIN_TIMESTAMP, (_, batch) -> {
                 for (int index = 0; index < table.columns().size(); index++) {
                     counts.put(table.columns().get(index).id(), ((LongVector) batch.columns()[index]).values()[0]);
                 }
@@ -103,6 +103,14 @@ public final class MirrorReader {
         } catch (LivemirrorException _) {
             return Map.of();
         }
+    }
+
+    private static String formatHasValue(ColumnSchema column) {
+        String name = Purge.formatColumnName(column.id());
+        return column.defaultText() == null
+                ? name + " IS NOT NULL"
+                : "%s::text IS DISTINCT FROM '%s'"
+                        .formatted(name, formatDefaultAsText(column).replace("'", "''"));
     }
 
     /** A default is stored in its output format, which for a boolean differs from its cast to text. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class HierarchyReader {
     /**
      * ATTACH, DETACH and INHERIT replace the catalog rows of all inherited columns, but not those of system columns.
-     * Without a relation, pg_get_expr takes no lock.
+     * Without a relation, pg_get_expr takes no lock. The mirror evaluates a bound with the column's collation, not the
+     * partition key's, and can have widened a real.
      */
     private static final String MEMBERS_QUERY = Publication.PUBLISHED_RELATIONS + """
             , member AS (
@@ -41,8 +42,10 @@ final class HierarchyReader {
                    CASE WHEN t.partstrat <> 'h' AND NOT EXISTS (
                        SELECT FROM unnest(t.partattrs::int2[], t.partclass::oid[], t.partcollation::oid[]) u (attnum, class_oid, collation_oid)
                        JOIN pg_opclass o ON o.oid = u.class_oid LEFT JOIN pg_collation l ON l.oid = u.collation_oid
-                       WHERE u.attnum = 0 OR NOT o.opcdefault OR NOT l.collisdeterministic
-                          OR (t.partstrat = 'r' AND l.collname NOT IN ('C', 'POSIX')))
+                       LEFT JOIN pg_attribute a ON a.attrelid = parent_oid AND a.attnum = u.attnum
+                       LEFT JOIN pg_collation m ON m.oid = a.attcollation
+                       WHERE u.attnum = 0 OR NOT o.opcdefault OR NOT l.collisdeterministic OR a.atttypid = 'real'::regtype
+                          OR (t.partstrat = 'r' AND (l.collname NOT IN ('C', 'POSIX') OR m.collname NOT IN ('C', 'POSIX', 'default'))))
                    THEN nullif(pg_get_expr(c.relpartbound, 0), 'DEFAULT') END AS bound,
                    ARRAY(SELECT a.attname::text FROM unnest(t.partattrs) WITH ORDINALITY u (attnum, n)
                          JOIN pg_attribute a ON a.attrelid = parent_oid AND a.attnum = u.attnum ORDER BY u.n) AS bound_names

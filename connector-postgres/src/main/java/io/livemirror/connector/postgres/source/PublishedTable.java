@@ -160,8 +160,16 @@ public record PublishedTable(
 
     /** Returns the definition of a new mirrored table. Only its key is NOT NULL, because shards can differ. */
     public TableSchema createSchema() {
+        return createSchema(Set.of());
+    }
+
+    /** Omits the columns {@code excludedNames}, unless the key has them. */
+    public TableSchema createSchema(Set<String> excludedNames) {
         List<ColumnSchema> mirrored = new ArrayList<>();
         for (PublishedColumn column : columns) {
+            if (excludedNames.contains(column.name()) && !keyNames.contains(column.name())) {
+                continue;
+            }
             mirrored.add(new ColumnSchema(
                     column.number(),
                     column.name(),

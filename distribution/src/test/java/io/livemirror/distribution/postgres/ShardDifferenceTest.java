@@ -1,0 +1,133 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.distribution.fixture.ChangeLog;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The mirror shows no value that a source does not have, whatever the other sources, the types and the settings are. */
+class ShardDifferenceTest extends TwoShardTestBase {
+    private static final String CREATE_ITEMS =
+            "CREATE TABLE item (id int PRIMARY KEY, note text, at timestamp); INSERT INTO item VALUES (1, 'old', '2027-01-08 09:00')";
+
+    @Test
+    void defaultOfOneShardIsNotShownForAnother() throws Exception {
+        mirrorShards(CREATE_ITEMS);
+        runWithoutLoads(() -> {
+            shard.execute("ALTER TABLE item ADD region text DEFAULT 'east', ADD weight int");
+            assertThat(queryShards("SELECT id, weight FROM item")).containsExactly("1|null", "1|null");
+            assertThatThrownBy(() -> queryShards("SELECT id FROM item WHERE region = 'east'"))
+                    .hasMessageContaining("run that migration on this source too");
+            second.execute("ALTER TABLE item ADD region text DEFAULT 'west'");
+            assertThat(queryShards("SELECT region FROM item")).containsExactlyInAnyOrder("east", "west");
+        });
+    }
+
+    @Test
+    void localTimeOfAnUnmigratedShardIsNotTakenForUtc() throws Exception {
+        mirrorShards(CREATE_ITEMS);
+        String migration = "ALTER TABLE item ALTER at TYPE timestamptz USING at AT TIME ZONE 'Asia/Tokyo'";
+        shard.execute(migration);
+        assertAllEqualAfterLoad("SELECT id, note FROM item");
+        assertThatThrownBy(() -> queryShards("SELECT at FROM item"))
+                .hasMessageContaining("run the same migration on the other sources");
+        second.execute(migration);
+        assertEqualAfterLoad(second, "TABLE item");
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    @Test
+    void droppedValuesOfAFinishedSourceDoNotFillANewColumn() throws Exception {
+        mirrorShards(CREATE_ITEMS);
+        Shard finished = createShard();
+        finished.execute(CREATE_ITEMS);
+        cluster.execute(finished.formatCreateSource());
+        assertEqualAfterLoad(finished, "TABLE item");
+        cluster.execute("ALTER SOURCE %s FINISH".formatted(finished.name()));
+        for (String step : List.of("DROP note", "ADD note text")) {
+            shard.execute("ALTER TABLE item " + step);
+            waitForLoads();
+        }
+        assertAllEqualAfterLoad("SELECT id, note FROM item");
+        assertThat(queryShards("SELECT note FROM item")).containsExactlyInAnyOrder("null", "old", "null");
+    }
+
+    @Test
+    void pushedValueSurvivesABackfillOfOtherRows() throws Exception {
+        shard.execute("CREATE TABLE item (id int PRIMARY KEY, amount int, cents int)");
+        cluster.execute(shard.formatCreateSource() + "; CREATE SOURCE pushed");
+        assertEqualAfterLoad(shard, "TABLE item");
+        cluster.ingest(
+                        "pushed",
+                        ChangeLog.formatTransaction(
+                                1,
+                                1,
+                                "{'op':'insert','table':'item','row':{'id':1,'amount':10}}",
+                                "{'op':'insert','table':'item','row':{'id':2,'cents':20}}"))
+                .requireSuccess();
+        cluster.execute("ALTER SOURCE pushed FINISH");
+        waitUntil(() -> assertThat(queryShards("TABLE item")).hasSize(2));
+        shard.execute("ALTER TABLE item DROP amount; ALTER TABLE item RENAME cents TO amount");
+        assertThat(queryShards("SELECT amount FROM item WHERE id = 1")).containsExactly("10");
+    }
+
+    @Test
+    void objectIdentifierLosesTheNameOfADroppedObject() throws Exception {
+        mirrorShards(
+                "CREATE SCHEMA s; CREATE VIEW s.v AS SELECT; CREATE TABLE item (id int PRIMARY KEY, target regclass); INSERT INTO item VALUES (1, 's.v')");
+        executeOnShards("DROP VIEW s.v");
+        assertAllEqualAfterLoad("TABLE item");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE item DETACH PARTITION archive",
+                "DROP TABLE plain_child; CREATE TABLE archive_child (PRIMARY KEY (id)) INHERITS (plain)",
+                "ALTER TABLE plain RENAME TO archive_plain; CREATE TABLE plain (LIKE archive_plain INCLUDING ALL)"
+            })
+    void excludedColumnStaysOutOfANewTableWithItsRows(String migration) throws Exception {
+        shard.execute("""
+                CREATE TABLE item (id int PRIMARY KEY, secret text) PARTITION BY RANGE (id);
+                CREATE TABLE archive PARTITION OF item FOR VALUES FROM (0) TO (10); INSERT INTO item VALUES (1, 'x');
+                CREATE TABLE plain (id int PRIMARY KEY, secret text); CREATE TABLE plain_child (PRIMARY KEY (id)) INHERITS (plain)""");
+        cluster.execute(shard.formatCreateSource());
+        waitForLoads();
+        cluster.execute("ALTER TABLE item DROP secret; ALTER TABLE plain DROP secret");
+        waitForLoads();
+        shard.execute(migration);
+        assertThat(queryShards("SELECT column_name FROM information_schema.columns WHERE table_name LIKE 'archive%'"))
+                .containsExactly("id");
+    }
+
+    @Test
+    void boundOfADroppedPartitionSelectsOnlyItsRows() throws Exception {
+        shard.execute("""
+                CREATE TABLE listed (name text PRIMARY KEY) PARTITION BY LIST (name);
+                CREATE TABLE listed_1 PARTITION OF listed FOR VALUES IN ('a\\b'); INSERT INTO listed VALUES ('a\\b');
+                CREATE TABLE ranged (name text COLLATE "en-x-icu" NOT NULL) PARTITION BY RANGE (name COLLATE "C");
+                CREATE TABLE ranged_1 PARTITION OF ranged FOR VALUES FROM ('A') TO ('Z');
+                CREATE TABLE ranged_2 PARTITION OF ranged FOR VALUES FROM ('a') TO ('z');
+                CREATE UNIQUE INDEX by_name ON ranged (name COLLATE "C"); ALTER TABLE ranged REPLICA IDENTITY USING INDEX by_name;
+                ALTER TABLE ranged_1 REPLICA IDENTITY FULL; ALTER TABLE ranged_2 REPLICA IDENTITY FULL;
+                INSERT INTO ranged VALUES ('Bob'), ('ann');
+                CREATE TABLE scaled (id int PRIMARY KEY) PARTITION BY RANGE (id);
+                CREATE TABLE scaled_1 PARTITION OF scaled FOR VALUES FROM (0) TO (100);
+                CREATE TABLE scaled_2 PARTITION OF scaled FOR VALUES FROM (100) TO (1000); INSERT INTO scaled VALUES (5), (500);
+                ALTER DATABASE %s SET standard_conforming_strings = off""".formatted(shard.name()));
+        second.execute("CREATE TABLE scaled (id numeric(12,2) PRIMARY KEY)");
+        cluster.execute(second.formatCreateSource());
+        cluster.execute(shard.formatCreateSource());
+        waitForLoads();
+        shard.execute("DROP TABLE scaled_2; INSERT INTO scaled VALUES (6)");
+        assertEqualAfterLoad(shard, "SELECT id::int FROM scaled");
+        shard.execute("DROP TABLE listed_1, ranged_1");
+        assertEqualAfterLoad(shard, "TABLE listed");
+        assertEqualAfterLoad(shard, "TABLE ranged");
+    }
+}
