@@ -1,6 +1,5 @@
 package io.livemirror.distribution.postgres;
 
-import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,12 +14,16 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** One seed's DDL and DML, in a schema of its own. All shards run the same migrations, each at its own pace. */
 final class ChangeSequence {
     final String schemaName;
     /** Everything that happened, for the report of a failure. */
     final List<String> history = new ArrayList<>();
+
+    final List<ShardHistory> shardHistories;
+    volatile long changeNanos = System.nanoTime();
 
     private final Random random;
     final MigrationGenerator generator;
@@ -34,6 +37,9 @@ final class ChangeSequence {
         random = new Random(new SplittableRandom(seed).nextLong());
         generator = new MigrationGenerator(new Random(random.nextLong()), sampleLiterals);
         nextScriptIndexes = new int[shardCount];
+        shardHistories = Stream.generate(() -> new ShardHistory(schemaName))
+                .limit(shardCount)
+                .toList();
     }
 
     void createTables(List<Connection> shards) throws SQLException {
@@ -71,6 +77,17 @@ final class ChangeSequence {
         }
     }
 
+    /** Runs, on a migrated sequence, steps that undo each other in the catalog and have changes of rows between them. */
+    void runBurst(List<Connection> shards) throws SQLException {
+        scripts.addAll(generator.generateBurst(formatChanges(12)));
+        finishMigrations(shards);
+    }
+
+    /** Removes a partition or a column on a shard that then fails over to a standby without that change. */
+    void runLostDdl(List<Connection> shards, int shardIndex) throws SQLException {
+        executeTransaction(shards, shardIndex, generator.formatRemoval());
+    }
+
     /** Records the name that an object has at a check, which the mirror has seen too. */
     void observeName(String objectId, String name) {
         String oldName = observedNames.put(objectId, name);
@@ -103,6 +120,9 @@ final class ChangeSequence {
 
     private void executeTransaction(List<Connection> shards, int shardIndex, String script) throws SQLException {
         history.add("shard_" + shardIndex + ": " + script);
-        Sql.execute(shards.get(shardIndex), "SET search_path = " + schemaName + "; " + script);
+        shardHistories
+                .get(shardIndex)
+                .executeTransaction(shards.get(shardIndex), "SET search_path = " + schemaName + "; " + script);
+        changeNanos = System.nanoTime();
     }
 }

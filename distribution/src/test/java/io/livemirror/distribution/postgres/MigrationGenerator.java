@@ -96,6 +96,36 @@ final class MigrationGenerator {
         }
     }
 
+    /** Returns transactions that replace a partition or the last column by one that looks the same, around {@code changes}. */
+    List<String> generateBurst(String changes) {
+        if (structure == Structure.PARTITIONED && !members.isEmpty()) {
+            String member = chooseItem(members);
+            return List.of(
+                    changes + "; DROP TABLE " + member,
+                    "SELECT pg_sleep(%d / 1e3); CREATE TABLE %s PARTITION OF %s %s; INSERT INTO %s (id, day) VALUES (1, %s)"
+                            .formatted(
+                                    random.nextInt(30), member, table, formatBound(member), table, getNumber(member)));
+        }
+        String definition = defineColumn("integer");
+        String column = definition.substring(0, definition.indexOf(' '));
+        recreatedNames.add(column);
+        return List.of(
+                "ALTER TABLE %s ADD %s".formatted(table, definition),
+                "SELECT pg_sleep(0.1); " + changes,
+                "ALTER TABLE %1$s DROP %2$s; ALTER TABLE %1$s ADD %3$s; UPDATE %1$s SET %2$s = day; ALTER TABLE %1$s ADD %4$s"
+                        .formatted(table, column, definition, defineColumn("text")));
+    }
+
+    /** Returns DDL that removes rows or values, and that this generator does not record. */
+    String formatRemoval() {
+        if (structure == Structure.PARTITIONED && !members.isEmpty()) {
+            return "DROP TABLE " + members.getFirst();
+        }
+        return columnTypes.isEmpty()
+                ? "SELECT"
+                : "ALTER TABLE %s DROP %s CASCADE".formatted(table, columnTypes.lastKey());
+    }
+
     private List<String> generateColumnAddition() {
         String type = chooseItem(builtInTypes);
         String inputs = columnTypes.entrySet().stream()

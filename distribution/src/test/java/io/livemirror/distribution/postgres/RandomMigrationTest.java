@@ -10,6 +10,7 @@ import io.livemirror.distribution.postgres.SequenceChecker.Outcome;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,14 +39,18 @@ import org.postgresql.PGConnection;
 
 /**
  * Runs seeded sequences of DDL and DML on three shards, while the mirror and the shards fail. A group of sequences shares
- * each fault. The properties {@code migration.firstSeed} and {@code migration.sequenceCount} select a longer run.
+ * each fault, and ends with a burst of DDL under synchronous replication and a failover that loses DDL. The properties {@code migration.firstSeed} and {@code migration.sequenceCount} select a longer run.
  */
 class RandomMigrationTest {
     private static final int GROUP_SIZE = Integer.getInteger("migration.groupSize", 20);
     private static final int ROUND_COUNT = 4;
     private static final int THREAD_COUNT = 4;
+
+    /** Two periodic readings of the catalog, which continue while the stream waits for a standby. */
+    private static final long LOST_DDL_MILLIS = 1000;
+
     private static final int FIRST_SEED = Integer.getInteger("migration.firstSeed", 0);
-    private static final int SEQUENCE_COUNT = Integer.getInteger("migration.sequenceCount", GROUP_SIZE);
+    private static final int SEQUENCE_COUNT = Integer.getInteger("migration.sequenceCount", 2 * GROUP_SIZE);
     private static final List<Integer> VERSIONS =
             List.of(TestPostgres.NEWEST_VERSION, TestPostgres.OLDEST_VERSION, TestPostgres.NEWEST_VERSION);
 
@@ -106,6 +111,7 @@ class RandomMigrationTest {
                 .as("sequences whose history is in the output")
                 .isEmpty();
         assertThat(outcomeCounts).containsKey("without a fault: " + Outcome.EQUAL);
+        assertThat(outcomeCounts.get("during migrations: ANSWERED")).isPositive();
     }
 
     private void runGroup(int firstSeed) throws Exception {
@@ -121,6 +127,9 @@ class RandomMigrationTest {
                 .toList();
         runOnSequences(false, (sequence, shards, _) -> sequence.createTables(shards));
         runOnSequences(true, RandomMigrationTest::checkAfterLoads);
+        String url = cluster.getNode(1).formatJdbcUrl();
+        AnswerSampler sampler =
+                new AnswerSampler(sequences, () -> prepareConnection(DriverManager.getConnection(url)), firstSeed);
         List<Integer> rounds =
                 new ArrayList<>(IntStream.range(0, ROUND_COUNT).boxed().toList());
         Collections.shuffle(rounds, random);
@@ -143,7 +152,34 @@ class RandomMigrationTest {
         }
         runOnSequences(false, (sequence, shards, _) -> sequence.finishMigrations(shards));
         runOnSequences(true, RandomMigrationTest::checkAfterLoads);
+        try (Standby standby = new Standby(servers.getFirst(), "shard_0")) {
+            standby.setSynchronous(true);
+            runOnSequences(false, (sequence, shards, _) -> sequence.runBurst(shards));
+            standby.setSynchronous(false);
+            runOnSequences(true, RandomMigrationTest::checkAfterLoads);
+            sampler.stopSampling();
+            sampler.checkAnswers(this::reportFailure, outcomeCounts);
+            failOverAfterLostDdl(standby);
+        }
+        runOnSequences(true, RandomMigrationTest::checkAfterLoads);
         dropSchemas();
+    }
+
+    /** The source continues through the standby's copy of its slot. */
+    private void failOverAfterLostDdl(Standby standby) throws Exception {
+        standby.disconnectWithSlot();
+        runOnSequences(false, (sequence, shards, _) -> sequence.runLostDdl(shards, 0));
+        Thread.sleep(LOST_DDL_MILLIS);
+        servers.set(0, standby.promote()).close();
+        cluster.execute(
+                "ALTER SOURCE shard_0 CONNECTION '%s'".formatted(getShard(0).formatUrl()));
+    }
+
+    private void reportFailure(ChangeSequence sequence, String failure) {
+        if (failedSchemaNames.add(sequence.schemaName)) {
+            System.out.printf(
+                    "%s failed: %s%n  %s%n", sequence.schemaName, failure, String.join("\n  ", sequence.history));
+        }
     }
 
     private void runStepsWithFault(Fault fault, int targetIndex) throws Exception {
@@ -234,10 +270,7 @@ class RandomMigrationTest {
                 try {
                     action.runAction(sequence, shards, mirror);
                 } catch (AssertionError | SQLException failure) {
-                    failedSchemaNames.add(sequence.schemaName);
-                    System.out.printf(
-                            "%s failed: %s%n  %s%n",
-                            sequence.schemaName, failure, String.join("\n  ", sequence.history));
+                    reportFailure(sequence, failure.toString());
                     if (mirror != null) {
                         System.out.println(Sql.queryRows(
                                 mirror, "SELECT name, state, load_progress, left(error, 100) FROM system.sources"));

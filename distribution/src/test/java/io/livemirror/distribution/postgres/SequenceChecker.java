@@ -28,12 +28,14 @@ final class SequenceChecker {
     private static final Pattern MIGRATION_REMEDY = Pattern.compile(
             "run the same migration on the other sources|run that migration on this source too|SET LOGGED|set it to DEFAULT|publish it again");
 
+    private static final Pattern MISSING_COLUMN = Pattern.compile("has added column \"(\\w+)\" with a default");
     private static final Pattern RELOAD_REMEDY =
             Pattern.compile("table \"(.*)\" from source \"(\\w+)\" .* run RELOAD TABLE to remove this source's rows");
 
     /** What the first query of a table returned. */
     enum Outcome {
         EQUAL,
+        EQUAL_EXCEPT_NEW_COLUMN,
         LOADING,
         NEEDS_MIGRATION,
         NEEDS_RELOAD_STATEMENT
@@ -108,21 +110,15 @@ final class SequenceChecker {
     }
 
     /** During a migration a table has the name on one of the shards. Afterwards it has exactly their columns. */
-    private void checkNames(Map<String, Map<String, String>> tables, Map<String, Outcome> outcomes)
-            throws SQLException {
+    private void checkNames(Map<String, Map<String, String>> tables, Map<String, Outcome> outcomes) {
         for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
             for (Map.Entry<String, Map<String, String>> table :
                     shardTables.get(shardIndex).entrySet()) {
                 String name = table.getKey();
-                if (!unloggedTables.contains(new ShardTable(shardIndex, name))
-                        && listVersions(tables.keySet(), name.replace("copy", "table"))
-                                .isEmpty()) {
-                    // Only the periodic catalog reading finds a new table that has no changes (docs/postgres.md).
-                    assertThat(Sql.queryRows(
-                                    shards.get(shardIndex), "SELECT 1 FROM %s.%s".formatted(sequence.schemaName, name)))
-                            .as("rows of " + name + ", which has no mirrored version")
-                            .isEmpty();
-                    outcomes.put(name, Outcome.LOADING);
+                if (!unloggedTables.contains(new ShardTable(shardIndex, name))) {
+                    assertThat(listVersions(tables.keySet(), name.replace("copy", "table")))
+                            .as("mirrored versions of " + name)
+                            .isNotEmpty();
                 }
                 if (sequence.isMigrated()
                         && !table.getValue()
@@ -143,6 +139,13 @@ final class SequenceChecker {
         } catch (SQLException exception) {
             if (!exception.getSQLState().equals("55000")) {
                 throw exception;
+            }
+            Matcher missing = MISSING_COLUMN.matcher(exception.getMessage());
+            if (missing.find() && !sequence.isMigrated() && columns.containsKey(missing.group(1))) {
+                Map<String, String> otherColumns = new TreeMap<>(columns);
+                otherColumns.remove(missing.group(1));
+                Outcome outcome = checkTable(name, otherColumns, appliesRemedies);
+                return outcome == Outcome.EQUAL ? Outcome.EQUAL_EXCEPT_NEW_COLUMN : outcome;
             }
             return classifyRefusal(exception.getMessage(), appliesRemedies);
         }
