@@ -2,6 +2,7 @@ package io.livemirror.cluster.placement;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.transport.Channel;
@@ -10,6 +11,7 @@ import io.livemirror.protocol.transport.Transport;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -103,7 +105,8 @@ public final class Balancer implements MessageReceiver {
         }
         Map<Integer, LoadReport> reports = new HashMap<>(receivedReports);
         receivedReports.clear();
-        reports.put(localNodeId, localReports.get());
+        LoadReport localReport = localReports.get();
+        reports.put(localNodeId, localReport);
         for (int nodeId : catalog.nodes().keySet()) {
             if (nodeId != localNodeId) {
                 transport.send(nodeId, Channel.PLACEMENT);
@@ -114,8 +117,16 @@ public final class Balancer implements MessageReceiver {
         List<SourceDefinition> changes = new MovePlanner(
                         catalog, states, SourceHealth.collect(catalog, reports), weights::getWeight)
                 .planRound();
+        // Removing a node ends its leases, and it may only be paused.
+        Set<Integer> removableNodeIds = new HashSet<>(states.expiredNodeIds());
+        removableNodeIds.removeIf(nodeId -> {
+            NodeDefinition node = catalog.nodes().get(nodeId);
+            return node != null
+                    && !node.wasDrainedByOperator()
+                    && localReport.leaseHolderIds().contains(nodeId);
+        });
         // A node that is cut off would otherwise remove all the others. It moves only sources whose quorum it reaches.
-        storePlan(catalog, changes, 2 * reports.size() > catalog.nodes().size() ? states.expiredNodeIds() : Set.of());
+        storePlan(catalog, changes, 2 * reports.size() > catalog.nodes().size() ? removableNodeIds : Set.of());
     }
 
     private void storePlan(Catalog catalog, List<SourceDefinition> changes, Set<Integer> expiredNodeIds) {

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.placement;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.livemirror.cluster.source.ReplicaStatus;
 import io.livemirror.cluster.source.SourceStatus;
@@ -9,9 +10,26 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
-/** What a node tells the balancer. */
-public record LoadReport(List<SourceLoad> sources, List<ReplicaStatus> replicas) {
+/**
+ * What a node tells the balancer.
+ *
+ * @param leaseHolderIds the gateways with durable leases. Every node knows them, so they are not sent.
+ */
+public record LoadReport(
+        List<SourceLoad> sources,
+        List<ReplicaStatus> replicas,
+        @JsonIgnore Set<Integer> leaseHolderIds) {
+    public LoadReport {
+        leaseHolderIds = Objects.requireNonNullElse(leaseHolderIds, Set.of());
+    }
+
+    public LoadReport(List<SourceLoad> sources, List<ReplicaStatus> replicas) {
+        this(sources, replicas, Set.of());
+    }
+
     /** A source that the node serves. The balancer derives its rate from the growth of {@code savedSequence}. */
     public record SourceLoad(int sourceId, long savedSequence, long fileBytes) {}
 
@@ -27,7 +45,7 @@ public record LoadReport(List<SourceLoad> sources, List<ReplicaStatus> replicas)
                 sources.add(new SourceLoad(status.sourceId(), status.savedSequence(), store.getFileBytes()));
             }
         }
-        return new LoadReport(sources, node.getReplicaStatuses());
+        return new LoadReport(sources, node.getReplicaStatuses(), node.getPins().listDurableGatewayIds());
     }
 
     ByteBuffer encode() throws IOException {

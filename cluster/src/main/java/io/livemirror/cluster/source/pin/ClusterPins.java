@@ -31,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -154,10 +155,12 @@ public final class ClusterPins implements MessageReceiver {
                 .min();
     }
 
-    /** Returns whether a transaction or cursor of {@code gatewayId} holds a snapshot that this node has not revoked. */
-    public synchronized boolean hasDurableLeases(int gatewayId) {
-        return appliedLeases.getOrDefault(gatewayId, List.of()).stream()
-                .anyMatch(lease -> lease.isDurable() && !isRevoked(lease));
+    /** Returns the gateways whose transactions or cursors hold a snapshot that this node has not revoked. */
+    public synchronized Set<Integer> listDurableGatewayIds() {
+        return appliedLeases.entrySet().stream()
+                .filter(entry -> entry.getValue().stream().anyMatch(lease -> lease.isDurable() && !isRevoked(lease)))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** Pins a source for a reader: in its store, through a lease, or in the checkpoint that a lease has kept. */
