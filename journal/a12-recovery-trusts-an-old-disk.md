@@ -17,8 +17,11 @@ earlier recovery, after which one voter saved alone. So the confirmed voter must
 the saved sequence in the object store proves a disk current only if it is written before each acknowledgement, which would stop
 ingest whenever the store is down.
 
-**What remains.** One member kept running but was cut off, a second is absent, and the third has restarted on an old disk, all since
-the last checkpoint. The command then proceeds, and its message names the node whose disk it trusts.
+A node also takes a new disk id if its log files were created after their last modification, as `rsync --archive` and `tar` leave
+them (`DataDirectoryTest`). It then counts as a replaced disk, also beside a member that kept running.
+
+**What remains.** One member kept running but was cut off, a second is absent, and the third has restarted on an old disk that its
+files do not reveal, such as a block-level snapshot, all since the last checkpoint. The command then proceeds, and its message names the node whose disk it trusts.
 
 **Test.** `RecoveryEvidenceTest.restartedMembersDoNotProveThatAStoppedOneHasNothingMore`. Two tests of the longest log ran the
 command in exactly this state without `--lost-nodes`. They now expect the refusal first, and still tolerate no loss.

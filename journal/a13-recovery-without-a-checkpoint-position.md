@@ -12,7 +12,10 @@ advised dropping that source, although two logs were intact.
 must not name a checkpoint that has been deleted as garbage. Only a source with no such log fails. The others are recovered, and
 the error has a line for each source. An unconfirmed order no longer hides the lines of earlier sources either.
 
+The scrubber now reads the position of each idle source, and has a new checkpoint written if it is missing or damaged. So the source
+can also continue without its log, and the elections' check against old disks works after a restore.
+
 **Test.** `RecoveryEvidenceTest.logContinuesACheckpointWithoutAReadablePosition` and
 `sourceWithoutALogOrAPositionDoesNotStopTheRecoveryOfOthers`.
 
-**Cost.** None.
+**Cost.** One listing and one read for each idle source in each pass of the scrubber.

@@ -103,10 +103,10 @@ final class CutSelection {
     }
 
     long computeCutMicros(Catalog catalog) {
-        return listVisibleCheckpoints(catalog)
-                .map(held -> held.snapshot().state())
-                .filter(state -> !state.finished())
-                .mapToLong(state -> state.progress().watermarkMicros())
+        return catalog.sources().values().stream()
+                .filter(source -> !source.staged() && !source.finished())
+                .flatMap(source -> Stream.ofNullable(heldCheckpoints.get(source.id())))
+                .mapToLong(held -> held.snapshot().state().progress().watermarkMicros())
                 .min()
                 .orElse(Long.MIN_VALUE);
     }

@@ -12,7 +12,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A node's data directory, locked against a second process and bound to one node of one cluster. */
 final class DataDirectory implements AutoCloseable {
@@ -67,13 +70,28 @@ final class DataDirectory implements AutoCloseable {
         return !Disk.LOCAL.listFiles(getLogDirectory()).isEmpty();
     }
 
-    /** Returns an id that is new if the log is lost. It includes an inode number, so a copy of the directory has another. */
+    /** Returns an id that is new if the log is lost or put back. It includes an inode number, so a copy of the directory has another. */
     String assignDiskId() throws IOException {
         Path file = root.resolve("disk-id");
-        if (!Files.exists(file) || !hasLog()) {
+        if (!Files.exists(file) || !hasLog() || hasRestoredFile(file)) {
             writeLine(file, UUID.randomUUID().toString());
         }
         return Files.readString(file).strip() + "/" + Files.getAttribute(file, "unix:ino");
+    }
+
+    /** A file that a tool has put back with its modification time was created after that time, and after the disk's id. */
+    private boolean hasRestoredFile(Path idFile) throws IOException {
+        FileTime idTime = Files.getLastModifiedTime(idFile);
+        try (Stream<Path> logFiles = Files.list(getLogDirectory())) {
+            for (Path file : Stream.concat(Stream.of(idFile), logFiles).toList()) {
+                BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+                if (attributes.creationTime().compareTo(attributes.lastModifiedTime()) > 0
+                        && attributes.creationTime().compareTo(idTime) > 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns a subdirectory, after creating it if needed. */

@@ -4,11 +4,15 @@ import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.storage.ObjectInventory;
 import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StoredCheckpoint;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,7 @@ final class ObjectScrubber {
     private final ObjectContext context;
     private final List<Integer> remainingSourceIds = new ArrayList<>();
     private final List<ObjectName> remainingNames = new ArrayList<>();
+    private final Map<Integer, ObjectName> previousManifests = new HashMap<>();
     private int sourceId;
     private long nextStepMicros;
 
@@ -49,6 +54,7 @@ final class ObjectScrubber {
                             + byteCount.map(ObjectScrubber::computePauseMicros).orElse(PASS_INTERVAL_MICROS));
         } else if (!startNextSource()) {
             remainingSourceIds.addAll(sourceIds);
+            previousManifests.keySet().retainAll(sourceIds);
             nextStepMicros = nowMicros + (sourceIds.isEmpty() ? 0 : PASS_INTERVAL_MICROS);
         }
     }
@@ -66,12 +72,46 @@ final class ObjectScrubber {
                 nextStepMicros = Long.MAX_VALUE;
                 context.runBlocking("list the objects of sourceId=" + sourceId, store::listCommittedObjects, names -> {
                     names.ifPresent(remainingNames::addAll);
+                    checkPosition(sourceId, store);
                     nextStepMicros = context.getMicros();
                 });
                 return true;
             }
         }
         return false;
+    }
+
+    /**
+     * No manifest references its position, and a restored or 0.1.0 checkpoint has none. A source that has written no
+     * checkpoint for a whole pass writes one if that is unreadable, because it could not otherwise continue without its log.
+     */
+    private void checkPosition(int checkedId, SourceStore store) {
+        ObjectName manifest = remainingNames.stream()
+                .filter(name -> name.kind() == ObjectName.Kind.CHECKPOINT)
+                .findAny()
+                .orElse(null);
+        if (manifest == null
+                || !manifest.equals(previousManifests.put(checkedId, manifest))
+                || !store.listDamagedObjects().isEmpty()) {
+            return;
+        }
+        context.runBlocking(
+                "read the position of sourceId=" + checkedId, () -> hasPosition(checkedId, manifest), result -> {
+                    ReplaySession session = context.sessions().apply(checkedId);
+                    if (session != null && !result.orElse(true)) {
+                        session.replaceCheckpointMetadata(manifest);
+                    }
+                });
+    }
+
+    private boolean hasPosition(int checkedId, ObjectName manifest) throws IOException {
+        try {
+            StoredCheckpoint newest = context.environment().storage().findNewestCheckpoint(checkedId);
+            return newest != null
+                    && manifest.compareTo(Objects.requireNonNull(ObjectName.parseName(newest.name()))) <= 0;
+        } catch (UnreadableFileException _) {
+            return false;
+        }
     }
 
     /** In a fixed order, a node that restarts more often than a pass takes would never reach the last objects. */

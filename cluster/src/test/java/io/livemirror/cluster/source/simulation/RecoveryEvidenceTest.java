@@ -109,6 +109,19 @@ class RecoveryEvidenceTest {
         assertThat(sender.isSaving()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleSourceReplacesAnUnreadablePositionBeforeItsLogsAreLost(boolean isMissing) {
+        startSource(7);
+        sender.stop();
+        scheduler.runFor(20 * Scheduler.SECOND);
+        damagePositions(isMissing);
+        scheduler.runFor(100 * Scheduler.SECOND);
+        cluster.nodes.subList(0, 3).forEach(SimulatedNode::kill);
+
+        assertThat(operator.recoverSources(1, 2, 3)).singleElement().asString().contains("from checkpoint");
+    }
+
     @Test
     void sourceWithoutALogOrAPositionDoesNotStopTheRecoveryOfOthers() {
         startSource(6);
