@@ -151,6 +151,31 @@ class LiveSenderTest {
     }
 
     @Test
+    void nologinEndsAnOpenStream() throws Exception {
+        cluster.execute("CREATE USER agent; GRANT INGEST ON SOURCE shard TO agent");
+        Process ingest = Commands.prepareLivemirror(
+                        "ingest",
+                        "--servers",
+                        cluster.getIngestAddresses().getFirst(),
+                        "--source",
+                        "shard",
+                        "--user",
+                        "agent")
+                .start();
+        try (Writer input = ingest.outputWriter()) {
+            input.append(ChangeLog.formatHeartbeat(1)).flush();
+            assertThat(ingest.inputReader().lines().anyMatch(line -> line.contains("\"watermark\":1}")))
+                    .isTrue();
+            cluster.execute("ALTER ROLE agent NOLOGIN");
+            input.append(ChangeLog.formatHeartbeat(2));
+        } finally {
+            ingest.waitFor();
+            cluster.execute("DROP ROLE agent");
+        }
+        assertThat(ingest.errorReader().lines()).anyMatch(line -> line.contains("revoked"));
+    }
+
+    @Test
     void writerIsRefusedIfItRoundedElementsOfAWidenedArray() throws Exception {
         cluster.execute("ALTER TABLE item ADD times timestamp(0)[]");
         ChangeRow row = new ChangeRow(client.getTable("item"));

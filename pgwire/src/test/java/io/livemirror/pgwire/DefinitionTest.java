@@ -38,6 +38,7 @@ class DefinitionTest extends ServerTestBase {
                 Map.entry("ALTER TABLE parcel DROP COLUMN id", "0A000"),
                 Map.entry("ALTER TABLE parcel ADD COLUMN n int NOT NULL", "23502"),
                 Map.entry("ALTER TABLE parcel ADD COLUMN n int DEFAULT 'x'", "22P02"),
+                Map.entry("ALTER TABLE parcel ADD COLUMN n timestamptz[] DEFAULT ARRAY[now()]", "0A000"),
                 Map.entry("ALTER TABLE parcel ADD COLUMN at timestamptz DEFAULT now()", "0A000"),
                 Map.entry("ALTER TABLE parcel ALTER COLUMN code TYPE varchar(7)", "0A000"),
                 Map.entry("ALTER TABLE parcel ALTER COLUMN weight TYPE numeric(7,4)", "0A000"),

@@ -144,6 +144,11 @@ public final class Session implements AutoCloseable {
                 : prepareParsed(statements.getFirst(), declaredTypes);
     }
 
+    /** Returns the enum or array of enums with {@code oid}, or the unknown type, which takes its definition from the context. */
+    public DataType findEnumType(int oid) {
+        return executor.findEnumType(oid);
+    }
+
     /** Returns a prepared statement for binding. */
     public PreparedStatement getPreparedStatement(String name) {
         PreparedStatement statement = state.objects.getStatement(name);

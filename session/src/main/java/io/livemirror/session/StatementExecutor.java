@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.ddl.DefinitionCompiler;
@@ -75,8 +76,20 @@ final class StatementExecutor {
         if (statement.parsed() == null || !statement.hasEnum()) {
             return statement;
         }
-        PreparedStatement current = describeStatement(statement.parsed(), statement.declaredTypes());
+        PreparedStatement current = describeStatement(
+                statement.parsed(),
+                statement.declaredTypes().stream()
+                        .map(type -> type.details() instanceof EnumType ? findEnumType(type.getOid()) : type)
+                        .toList());
         return current.listTypeOids().equals(statement.listTypeOids()) ? current : statement;
+    }
+
+    DataType findEnumType(int oid) {
+        DataType type = state.service
+                .metadataCache
+                .getMetadata(state.transaction.getQueryCatalog())
+                .findType(oid, -1);
+        return type != null && type.details() instanceof EnumType ? type : DataType.UNKNOWN;
     }
 
     /** Returns the format of a script's statement: text, unless it fetches from a BINARY cursor. */

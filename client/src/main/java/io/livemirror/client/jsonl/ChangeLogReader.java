@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a JSON Lines change log to a batch builder, flushing committed transactions whenever the input pauses. */
@@ -249,7 +250,15 @@ public final class ChangeLogReader {
             case "insert" -> writer.insert(requireRow(parsed));
             case "update" -> writer.update(parsed.hasKey ? requireKey(parsed) : requireRow(parsed), requireRow(parsed));
             case "delete" -> writer.delete(requireKey(parsed));
-            case "truncate" -> writer.truncate(requireTable(parsed).getSchema());
+            case "truncate" -> {
+                RowParser table = requireTable(parsed);
+                if (parsed.hasKey
+                        && !IntStream.range(0, table.getSchema().columns().size())
+                                .allMatch(table.key::isOmitted)) {
+                    throw createInvalid("op \"truncate\" deletes all rows and takes no \"key\"; use op \"delete\"");
+                }
+                writer.truncate(table.getSchema());
+            }
             case "load_begin" -> writer.beginLoad(requireTable(parsed).getSchema());
             case "load_end" -> writer.endLoad(requireTable(parsed).getSchema());
             case "commit" -> {

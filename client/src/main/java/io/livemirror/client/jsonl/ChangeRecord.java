@@ -10,13 +10,16 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import java.io.IOException;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one line of a change log. Its key and row are in {@link #table}. */
 final class ChangeRecord {
     private static final int MAX_NUMBER_LENGTH = 150_000;
+    private static final Set<String> UNIQUE_NAMES = Set.of("op", "key", "row");
     private static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(LineReader.MAX_LINE_BYTES)
@@ -72,10 +75,14 @@ final class ChangeRecord {
             if (!parser.isExpectedStartObjectToken()) {
                 throw createInvalid("expected one JSON object on each line");
             }
+            Set<String> seenNames = new HashSet<>();
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 // Serializers of one record type write null for the fields that an operation lacks.
                 if (parser.nextToken() == JsonToken.VALUE_NULL) {
                     continue;
+                }
+                if (!seenNames.add(name) && UNIQUE_NAMES.contains(name)) {
+                    throw createInvalid("field \"%s\" appears twice".formatted(name));
                 }
                 switch (name) {
                     case "op" -> setOperation(readString(parser));

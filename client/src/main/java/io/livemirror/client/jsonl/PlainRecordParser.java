@@ -63,16 +63,16 @@ final class PlainRecordParser {
     private boolean readField(ChangeRecord parsed) {
         boolean isPlain;
         if (isToken("op")) {
-            isPlain = readString();
+            isPlain = parsed.operation == null && readString();
             parsed.setOperation(getTokenText());
         } else if (isToken("table")) {
             isPlain = parsed.table == null && readString();
             parsed.table = isPlain ? tables.apply(getTokenText()) : null;
         } else if (isToken("row")) {
-            isPlain = parsed.table != null && readRow(parsed.table, parsed.table.row);
+            isPlain = parsed.table != null && !parsed.hasRow && readRow(parsed.table, parsed.table.row);
             parsed.hasRow = true;
         } else if (isToken("key")) {
-            isPlain = parsed.table != null && readRow(parsed.table, parsed.table.key);
+            isPlain = parsed.table != null && !parsed.hasKey && readRow(parsed.table, parsed.table.key);
             parsed.hasKey = true;
         } else if (isToken("sequence")) {
             isPlain = readInteger();

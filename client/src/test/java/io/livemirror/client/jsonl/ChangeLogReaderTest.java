@@ -74,6 +74,8 @@ class ChangeLogReaderTest {
             {"op":"delete","table":"parcel","key":{}}                   | column "id": the value is missing
             {"op":"delete","table":"parcel"}                            | field "key" is missing
             {"op":"upsert"}                                             | op "upsert" is unknown
+            {"op":"truncate","table":"parcel","key":{"id":1}}           | takes no "key"
+            {"op":"insert","table":"parcel","row":{"id":1},"row":{}}    | field "row" appears twice
             {"op":"heartbeat","timestamp":1}                            | heartbeat is inside the transaction with sequence 2
             {"op":"commit"                                              | line 6: invalid JSON
             {"op":"truncate","table":"parcel"}                          | ends inside the transaction that begins on line 5

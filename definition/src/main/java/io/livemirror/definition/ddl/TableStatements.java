@@ -11,6 +11,9 @@ import io.livemirror.core.type.TextFormat;
 import io.livemirror.definition.relation.Constants;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
 import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
@@ -143,7 +146,7 @@ final class TableStatements {
      */
     private @Nullable String evaluateDefault(
             String columnName, ExpressionNode node, DataType type, boolean isNewTable) {
-        if (callsFunction(node)) {
+        if (callsFunction(node) || variesByCall(ConstantBinder.bindConstant(node, type))) {
             if (isNewTable) {
                 return null;
             }
@@ -156,6 +159,15 @@ final class TableStatements {
         }
         return new String(
                 TextFormat.format(type, Literals.toVector(value, 1), 0, ZoneOffset.UTC), StandardCharsets.UTF_8);
+    }
+
+    /** Finds {@code now()} and its kind also inside CASE, an array or any other construct. */
+    private static boolean variesByCall(Expression value) {
+        return Expressions.containsNode(
+                value,
+                node -> node instanceof Expression.Call call
+                        && call.arguments().isEmpty()
+                        && !ExpressionProperties.isImmutable(call));
     }
 
     private static boolean callsFunction(ExpressionNode node) {

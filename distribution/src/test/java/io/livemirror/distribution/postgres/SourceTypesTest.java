@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PGobject;
 
 /** Enums, arrays, citext, money, network addresses, collations and opaque types give the source's answers, or 0A000. */
 class SourceTypesTest extends MirrorTestBase {
@@ -158,6 +159,16 @@ class SourceTypesTest extends MirrorTestBase {
             shard.execute("ALTER TYPE stage ADD VALUE 'done'", "INSERT INTO task VALUES (2, 'done')");
             Waits.waitUntil(() -> assertThat(Sql.queryRows(connection, "EXECUTE by_stage('done')"))
                     .containsExactly("2|done"));
+            try (PreparedStatement comparison = connection.prepareStatement("SELECT ? < ?")) {
+                for (String label : List.of("new", "done")) {
+                    PGobject value = new PGobject();
+                    value.setType("stage");
+                    value.setValue(label);
+                    comparison.setObject(label.equals("new") ? 1 : 2, value);
+                }
+                ResultSet result = comparison.executeQuery();
+                assertThat(result.next() && result.getBoolean(1)).isTrue();
+            }
         }
     }
 

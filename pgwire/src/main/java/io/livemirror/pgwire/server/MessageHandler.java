@@ -107,8 +107,9 @@ final class MessageHandler {
         List<DataType> types = new ArrayList<>();
         for (int count = message.readUnsignedShort(); count > 0; count--) {
             int oid = message.readInt();
-            // The context gives a parameter the definition of a source's type.
-            DataType type = oid == 0 || oid >= NamedType.FIRST_OID ? DataType.UNKNOWN : DataType.findByOid(oid, -1);
+            DataType type = oid == 0
+                    ? DataType.UNKNOWN
+                    : oid >= NamedType.FIRST_OID ? session.findEnumType(oid) : DataType.findByOid(oid, -1);
             if (type == null) {
                 throw LivemirrorException.createUnsupported(
                         "the parameter type with OID " + Integer.toUnsignedString(oid));

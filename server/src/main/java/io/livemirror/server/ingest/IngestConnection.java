@@ -233,7 +233,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             return source != null || envelope.sourceId() >= catalog.nextId();
         }
         try {
-            if (role == null || !role.canIngest(source.id())) {
+            if (role == null || !role.canLogin() || !role.canIngest(source.id())) {
                 throw new LivemirrorException(
                         SqlState.INSUFFICIENT_PRIVILEGE, "the right to ingest into this source was revoked");
             }

@@ -106,7 +106,7 @@ public final class DatabaseMetadata {
     }
 
     @Nullable
-    DataType findType(long oid, int modifier) {
+    public DataType findType(long oid, int modifier) {
         DataType element = sourceTypesByOid.get(oid - 1);
         return element != null && element.kind() == TypeKind.ENUM
                 ? DataType.ofArray(element)
