@@ -15,3 +15,7 @@ A `FETCH` that fails while it encodes rows now also fails its cursor, which woul
 `syntaxErrorsQuoteNoPassword`. Only the script checks the log line.
 
 **Cost.** Joins are not reordered across such a view, and a condition with a function call runs after the view's joins.
+
+**Found by an independent test of the fix.** Some implicit casts can fail, and passed the barrier
+(`tools/repro/definitions/implicit_cast_passes_view_barrier.py`); only listed widenings are safe now. The barrier, and guards around a whole
+`OR`, also hid join keys and made subqueries quadratic (`tools/repro/sql/subquery_loses_decorrelation.py`); both now let them through.

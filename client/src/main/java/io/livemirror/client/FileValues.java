@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 public final class FileValues {
     private static final Pattern WITHOUT_LEADING_YEAR = Pattern.compile("\\s*\\d{1,2}[/. -]+\\d{1,2}[/. -]+\\d");
 
-    private static final Pattern DIGIT_SPAN = Pattern.compile("\\d(?:.*\\d)?");
+    private static final Pattern DIGIT_SPAN = Pattern.compile("(?:(?<!\\p{L})[.,])?\\d(?:.*\\d)?");
     private static final Set<TypeKind> AMBIGUOUS_KINDS =
             EnumSet.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.MONEY);
 

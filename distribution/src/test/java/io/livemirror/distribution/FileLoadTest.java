@@ -164,6 +164,7 @@ class FileLoadTest {
         Map<String, String> causesByContent = Map.of(
                 "code;fee\na;1,250\n", "decimals or thousands",
                 "code;fee\na;$1,25\n", "does not separate groups",
+                "code;fee\na;$,25\n", "does not separate groups",
                 "code;fee\na;1.234,56\n", "does not separate groups",
                 "code;size\na;1.250\nb;2,5\n", "has decimal commas",
                 "code,days\na,{06/01/2027}\n", "YYYY-MM-DD",

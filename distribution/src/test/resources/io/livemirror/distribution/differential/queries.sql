@@ -302,3 +302,5 @@ SELECT sum(t::int) FILTER (WHERE t <> 'x'), max(CASE WHEN t <> 'x' THEN (SELECT 
 WITH RECURSIVE total AS (SELECT count(*) FROM a), a AS (SELECT 1) TABLE total -- unsupported
 SELECT percentile_disc(k / 9.0) WITHIN GROUP (ORDER BY x) FROM a GROUP BY ROLLUP (k) -- unsupported
 SELECT k, percentile_disc(k / 9.0) WITHIN GROUP (ORDER BY x) FROM a GROUP BY k
+SELECT count(*) FROM large l WHERE EXISTS (SELECT FROM (SELECT id FROM large ORDER BY random() LIMIT 30) s WHERE s.id = l.id)
+SELECT a.id, b.id FROM a FULL JOIN b ON a.k = b.k AND CASE WHEN a.x > 1 THEN b.y + 1 IN (SELECT y FROM c) END

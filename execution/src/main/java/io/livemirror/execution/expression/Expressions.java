@@ -1,6 +1,8 @@
 package io.livemirror.execution.expression;
 
 import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression.And;
 import io.livemirror.execution.expression.Expression.ArrayComparison;
 import io.livemirror.execution.expression.Expression.Call;
@@ -106,15 +108,22 @@ public final class Expressions {
                         : node);
     }
 
-    /** Returns whether some row may make {@code expression} raise an error. A cast that could be implicit only widens. */
+    /** Returns whether some row may make {@code expression} raise an error. */
     public static boolean canFail(Expression expression) {
         return containsNode(
                 expression,
                 node -> (node instanceof Expression.Call
                                 || (node instanceof Expression.Cast cast
-                                        && !Coercions.canCoerceImplicitly(
-                                                cast.operand().type(), cast.type())))
+                                        && !isWidening(cast.operand().type(), cast.type())))
                         && !findColumns(node).isEmpty());
+    }
+
+    /** Some implicit casts can fail too, such as text to regclass, numeric to double precision, and date to timestamp. */
+    private static boolean isWidening(DataType source, DataType target) {
+        TypeKind kind = source.kind();
+        return Coercions.canCoerceImplicitly(source, target)
+                && !target.kind().isOidAlias()
+                && (kind.isInteger() || kind == TypeKind.REAL || kind.getCategory() == 'S' || kind == target.kind());
     }
 
     /** Returns the operands of nested ANDs; none for the constant true. */

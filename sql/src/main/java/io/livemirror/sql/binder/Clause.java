@@ -50,7 +50,7 @@ record Clause(
     Clause addLogicalGuard(boolean isAnd, List<Expression> earlierOperands) {
         // The order of a filter's conjuncts is not defined, and a subquery in ON must read only one side of the join.
         boolean isFilter = name.equals("WHERE") || name.equals("HAVING");
-        if (earlierOperands.isEmpty() || name.equals("JOIN conditions") || (isAnd && isFilter && guards.isEmpty())) {
+        if (earlierOperands.isEmpty() || isJoinCondition() || (isAnd && isFilter && guards.isEmpty())) {
             return this;
         }
         int earlierCount = earlierOperands.size();
@@ -69,6 +69,10 @@ record Clause(
                 allowsSets,
                 Stream.concat(guards.stream(), Stream.of(guard)).toList(),
                 isConditional);
+    }
+
+    boolean isJoinCondition() {
+        return name.equals("JOIN conditions");
     }
 
     /** Returns a condition that is true for the rows that evaluate the expression. */

@@ -40,7 +40,7 @@ record Guard(Expression condition) {
         if (!readsOuterRow.test(expression) || !Expressions.canFail(expression)) {
             return expression;
         }
-        return expression instanceof Expression.And || expression instanceof Expression.Comparison
+        return expression instanceof Expression.Condition && !(expression instanceof Expression.ArrayComparison)
                 ? Expressions.mapChildren(expression, child -> protectCalls(child, readsOuterRow))
                 : createCase(expression);
     }

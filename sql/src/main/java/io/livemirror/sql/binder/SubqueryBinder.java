@@ -16,6 +16,7 @@ import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
+import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
@@ -50,7 +51,7 @@ final class SubqueryBinder {
     Expression bindComparison(ExpressionNode.SubqueryComparison comparison) {
         BoundQuery query = bindQuery(comparison.query());
         List<Expression> operands = binder.bindRow(comparison.operand()).stream()
-                .map(operand -> Expressions.canFail(operand)
+                .map(operand -> Expressions.canFail(operand) && canGuard(ColumnSet.of(operand))
                         ? new Guard(binder.clause().combineGuards()).protectValue(operand)
                         : operand)
                 .toList();
@@ -109,12 +110,25 @@ final class SubqueryBinder {
     private @Nullable Guard createGuard(LogicalNode plan) {
         Expression condition =
                 plan.getFreeColumns().isEmpty() ? Literal.TRUE : binder.clause().combineGuards();
-        if (condition.equals(Literal.TRUE)) {
+        if (condition.equals(Literal.TRUE) || !canGuard(plan.getFreeColumns())) {
             return null;
         }
         Assignment isEvaluated = context.allocator.createAssignment(condition);
         context.pendingOperators.addOperator(List.of(isEvaluated.column()), new Compute(List.of(isEvaluated)), null);
         return new Guard(isEvaluated.column());
+    }
+
+    /** In ON, a subquery joins one input, so its guard must not read a FROM item that {@code columns} do not. */
+    private boolean canGuard(ColumnSet columns) {
+        if (!binder.clause().isJoinCondition()) {
+            return true;
+        }
+        ColumnSet guardColumns = context.pendingOperators.findInputColumns(
+                List.of(binder.clause().combineGuards()));
+        return binder.scope().ranges().stream()
+                .map(range -> ColumnSet.of(
+                        range.columns().stream().map(NamedColumn::value).toList()))
+                .allMatch(range -> range.intersects(columns) || !range.intersects(guardColumns));
     }
 
     private Expression addArray(BoundQuery query) {

@@ -43,12 +43,12 @@ record CorrelationExtractor(ColumnAllocator allocator, ColumnSet outerColumns) {
 
     /**
      * Returns null if an outer column is read in a position from which it cannot be pulled, or if a volatile call would no
-     * longer run for each outer row.
+     * longer run for each outer row. As in PostgreSQL, an input that reads no outer column runs once.
      */
     @Nullable
     Extraction extractPredicates(LogicalNode node) {
         if (!node.getFreeColumns().intersects(outerColumns)) {
-            return hasVolatileCall(node.listExpressions()) ? null : new Extraction(node, List.of());
+            return new Extraction(node, List.of());
         }
         if (hasVolatileCall(OperatorRewriter.getExpressions(node.getOperator()))) {
             return null;
@@ -83,6 +83,7 @@ record CorrelationExtractor(ColumnAllocator allocator, ColumnSet outerColumns) {
             }
             case Aggregate aggregate
             when !aggregate.keys().isEmpty() -> extractFromAggregate(aggregate, node.getInput());
+            case Limit limit when limit.equals(Limit.BARRIER) -> extractThrough(node.getInput(), node::withInputs);
             case Limit limit -> extractFromLimit(limit, node.getInput());
             default -> null;
         };

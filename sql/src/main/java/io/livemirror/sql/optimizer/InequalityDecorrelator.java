@@ -138,7 +138,8 @@ record InequalityDecorrelator(ColumnAllocator allocator) {
     private @Nullable LogicalNode joinAggregate(
             LogicalNode outer, List<AggregateInvocation> calls, LogicalNode subquery, ColumnSet required) {
         CorrelationExtractor.Extraction inner = extractPredicates(outer, subquery.getInput());
-        if (inner == null || CorrelationExtractor.hasVolatileCall(subquery.listExpressions())) {
+        if (inner == null
+                || CorrelationExtractor.hasVolatileCall(OperatorRewriter.getExpressions(subquery.getOperator()))) {
             return null;
         }
         List<ColumnReference> outerColumns = listColumns(outer, required);

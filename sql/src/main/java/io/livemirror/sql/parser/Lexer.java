@@ -16,8 +16,8 @@ final class Lexer {
     record Hint(String text, int start) {}
 
     private static final int MAX_IDENTIFIER_BYTES = 63;
-    private static final Pattern SECRET_STATEMENT =
-            Pattern.compile("\\b(?:create|alter)\\s++(?:source|role|user)\\b|://", Pattern.CASE_INSENSITIVE);
+    private static final Pattern SECRET_STATEMENT = Pattern.compile(
+            "\\b(?:create|alter)\\s++(?:source|role|user)\\b|\\bpassword\\b|://", Pattern.CASE_INSENSITIVE);
     private static final char BYTE_ORDER_MARK = 0xFEFF;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
