@@ -177,11 +177,10 @@ public final class NodeRegistration implements AutoCloseable {
         if (names.isEmpty()) {
             // A new or restored cluster has no nodes either.
             NodeDefinition registered = catalog.nodes().get(nodeId);
-            NodeDefinition node = identity.node();
             if (registered == null || !catalog.identity().disks().isEmpty()) {
                 return null;
             }
-            if (!registered.host().equals(node.host()) || registered.peerPort() != node.peerPort()) {
+            if (!hasAddress(registered)) {
                 return "node %d of the earlier release ran at %s:%d"
                         .formatted(nodeId, registered.host(), registered.sqlPort());
             }
@@ -213,15 +212,21 @@ public final class NodeRegistration implements AutoCloseable {
                     absentNodeIds.add(peerId);
                 }
             }
+            List<Integer> listeningNodeIds = listListeningNodeIds(absentNodeIds, original);
             // Read after the arrivals, so that it is as new as the catalog of each node that has arrived.
             Catalog catalog = catalogs.refresh();
             if (!catalog.identity().incarnationId().equals(original.identity().incarnationId())) {
                 return false;
             }
-            if (!formsMajority(absentNodeIds, catalog)) {
+            if (listeningNodeIds.isEmpty() && !formsMajority(absentNodeIds, catalog)) {
                 return true;
             }
-            if (roundCount % POLLS_PER_CATALOG_CHECK == 0) {
+            boolean isWarningDue = roundCount % POLLS_PER_CATALOG_CHECK == 0;
+            if (isWarningDue && !listeningNodeIds.isEmpty()) {
+                LOGGER.warn(
+                        "object_store has a new name, and the running nodes {} do not answer through it. If it is their store, this node starts once one of them reaches it. If it is a copy, stop them",
+                        listeningNodeIds);
+            } else if (isWarningDue) {
                 LOGGER.warn(
                         "object_store is a copy, and nodes {} may have a newer catalog. Start them; one that has lost its disk starts with an empty data_directory",
                         absentNodeIds);
@@ -230,6 +235,25 @@ public final class NodeRegistration implements AutoCloseable {
                 return false;
             }
         }
+    }
+
+    /**
+     * A running node that has lost the store answers no probe, and would stop at a new incarnation. That cannot be intended
+     * if this node has its registered address, which a copy that runs beside its original has not.
+     */
+    private List<Integer> listListeningNodeIds(Set<Integer> nodeIds, Catalog catalog) {
+        NodeDefinition registered = catalog.nodes().get(nodeId);
+        return registered == null || !hasAddress(registered)
+                ? List.of()
+                : catalog.nodes().values().stream()
+                        .filter(peer -> nodeIds.contains(peer.id()) && acceptsConnection(peer))
+                        .map(NodeDefinition::id)
+                        .toList();
+    }
+
+    private boolean hasAddress(NodeDefinition registered) {
+        return registered.host().equals(identity.node().host())
+                && registered.peerPort() == identity.node().peerPort();
     }
 
     private static boolean formsMajority(Set<Integer> nodeIds, Catalog catalog) {

@@ -59,6 +59,29 @@ class NodeRegistrationTest {
     }
 
     @Test
+    void newNameOfTheStoreWaitsForARunningNodeThatCannotAnswer() throws Exception {
+        try (ServerSocket silentNode = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            startNode(store, ORIGINAL, createNode(1, silentNode.getLocalPort()), "disk");
+            startNode(store, ORIGINAL, createNode(2), "disk");
+            FutureTask<CatalogService> start = new FutureTask<>(() -> startNode(store, COPY, createNode(2), "disk"));
+            Thread.ofPlatform().daemon().start(start);
+            StoreProbe probe = new StoreProbe(store);
+            Set<String> requests = new HashSet<>();
+            while (!start.isDone()) {
+                requests.add(probe.readRequest());
+                requests.remove("");
+                // The outage ends after the first probe has timed out.
+                if (requests.size() >= 2) {
+                    probe.writeResponse(1);
+                }
+                Thread.sleep(10);
+            }
+
+            assertThat(isCopy(start.get())).isFalse();
+        }
+    }
+
+    @Test
     void nodesOfAClusterAndOfItsCopyRefuseEachOthersStore() throws IOException {
         startNode(store, ORIGINAL, createNode(1), "disk");
         MemoryObjectStore copy = copyStore();
