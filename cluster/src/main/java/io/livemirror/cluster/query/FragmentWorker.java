@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.executor.Fragment;
@@ -12,6 +13,7 @@ import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,8 +27,10 @@ import org.slf4j.LoggerFactory;
 final class FragmentWorker {
     private static final Logger LOGGER = LoggerFactory.getLogger(FragmentWorker.class);
     private static final int IDLE_TICKS = 30 * QueryService.TICKS_PER_SECOND;
+    private static final int BLOCKED_TICKS = QueryService.TICKS_PER_SECOND;
 
     private final QueryNode node;
+    private final DiskProbe diskProbe;
 
     private final Map<FragmentKey, WorkerFragment> fragments = new ConcurrentHashMap<>();
 
@@ -36,6 +40,7 @@ final class FragmentWorker {
 
     FragmentWorker(QueryNode node) {
         this.node = node;
+        diskProbe = new DiskProbe(node.options().spillSpace().getDirectory());
     }
 
     void onStart(MessageType type, int gatewayNodeId, long fragmentId, ByteBuffer message) {
@@ -102,6 +107,7 @@ final class FragmentWorker {
         node.watermarks().getLocalScanCount().set((int) fragments.values().stream()
                 .filter(WorkerFragment::sampleIsScanning)
                 .count());
+        failFragmentsOnStalledDisk();
         for (WorkerFragment fragment : fragments.values()) {
             if (fragment.idleTickCount.incrementAndGet() <= IDLE_TICKS) {
                 continue;
@@ -114,6 +120,29 @@ final class FragmentWorker {
                 fragment.cancel("its snapshot has no lease");
             }
         }
+    }
+
+    /** A fragment that waits for the disk still answers polls, so its gateway would wait for as long as the stall lasts. */
+    private void failFragmentsOnStalledDisk() {
+        List<WorkerFragment> blockedFragments =
+                fragments.values().stream().filter(WorkerFragment::isBlocked).toList();
+        if (!diskProbe.onTick(!blockedFragments.isEmpty()) || blockedFragments.isEmpty()) {
+            return;
+        }
+        WatermarkView view = node.watermarks().getView();
+        for (WorkerFragment fragment : blockedFragments) {
+            if (hasOtherReplicas(fragment.assignment, view)) {
+                fragment.reportFailure(FragmentFailure.createUnavailable(node.getId(), "has a stalled disk"));
+                fragment.cancel("its disk has stalled");
+            }
+        }
+    }
+
+    private boolean hasOtherReplicas(FragmentAssignment assignment, WatermarkView view) {
+        return assignment.sources().stream()
+                .allMatch(source -> view.listReplicas(source.id()).stream()
+                        .anyMatch(replica -> replica.nodeId() != node.getId()
+                                && replica.watermarkMicros() >= assignment.timestampMicros()));
     }
 
     void cancelAllFragments() {
@@ -130,6 +159,7 @@ final class FragmentWorker {
         private @Nullable ByteBuffer incompleteRequest;
         private boolean hasProgressSincePoll;
         private long sampledCostNanos;
+        private int blockedTickCount;
 
         WorkerFragment(
                 FragmentKey key,
@@ -175,7 +205,13 @@ final class FragmentWorker {
         boolean sampleIsScanning() {
             long previousNanos = sampledCostNanos;
             sampledCostNanos = task.getCostNanos();
+            blockedTickCount = sampledCostNanos > previousNanos || sender.isWindowFull() ? 0 : blockedTickCount + 1;
             return previousNanos > 0 && sampledCostNanos > previousNanos;
+        }
+
+        /** Returns whether the recent samples show no CPU time, although the gateway accepts more results. */
+        boolean isBlocked() {
+            return blockedTickCount >= BLOCKED_TICKS;
         }
 
         synchronized void answerPoll() {

@@ -93,6 +93,10 @@ final class ResultSender {
         sendMessage(true);
     }
 
+    boolean isWindowFull() {
+        return producedBytes.get() >= allowedBytes.get();
+    }
+
     void recordCredit(long totalAllowedBytes) {
         if (allowedBytes.getAndAccumulate(totalAllowedBytes, Math::max) < totalAllowedBytes) {
             task.signalWaiters();

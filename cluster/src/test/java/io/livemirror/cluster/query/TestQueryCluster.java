@@ -195,6 +195,17 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
 
     /** Makes every scan of one replica fail as if its files were corrupt. */
     void corruptReplica(int nodeId, int sourceId) {
+        interceptScans(nodeId, sourceId, _ -> {
+            throw new LivemirrorException(SqlState.DATA_CORRUPTED, "wrong checksum");
+        });
+    }
+
+    Path getSpillDirectory(int nodeId) {
+        return serviceOptions.get(nodeId).spillSpace().getDirectory();
+    }
+
+    /** Passes the row groups of every scan of one replica through {@code interceptor}. */
+    void interceptScans(int nodeId, int sourceId, UnaryOperator<Object> interceptor) {
         storesByNode
                 .get(nodeId)
                 .compute(
@@ -203,9 +214,7 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
                                 SourceStore.class,
                                 store,
                                 "pinSnapshot",
-                                pin -> mapResults(SnapshotPin.class, (SnapshotPin) pin, "getRowGroups", _ -> {
-                                    throw new LivemirrorException(SqlState.DATA_CORRUPTED, "wrong checksum");
-                                })));
+                                pin -> mapResults(SnapshotPin.class, (SnapshotPin) pin, "getRowGroups", interceptor)));
     }
 
     private static <T> T mapResults(Class<T> type, T target, String methodName, UnaryOperator<Object> mapper) {

@@ -23,7 +23,7 @@ public final class SpillSpace {
         return new SpillSpace(directory, Long.MAX_VALUE, DiskSpace.UNLIMITED);
     }
 
-    Path getDirectory() {
+    public Path getDirectory() {
         return directory;
     }
 
