@@ -5,6 +5,8 @@ import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One source's objects in the object store, whether or not a store is open. All methods block and are thread-safe. */
 public interface ObjectInventory {
@@ -30,4 +32,12 @@ public interface ObjectInventory {
 
     /** Replaces a corrupt or missing object with this node's copy, if that is valid. Returns whether the stored object is now valid. */
     boolean repairObject(ObjectName name) throws IOException;
+
+    /**
+     * Returns the newest checkpoint that has its own log position, from which replay can continue, or null.
+     *
+     * @param commitTimestampReader returns the timestamp of the last transaction at a position
+     */
+    @Nullable
+    StoredCheckpoint findResumableCheckpoint(ToLongFunction<byte[]> commitTimestampReader) throws IOException;
 }

@@ -40,7 +40,11 @@ public record StoredSnapshots(ObjectStore objectStore, StorageEngine storage) {
 
     NewestCheckpoint findNewest(SourceDefinition source) throws IOException {
         try {
-            StoredCheckpoint checkpoint = storage.findNewestCheckpoint(source.id());
+            StoredCheckpoint checkpoint = storage.getInventory(source.id())
+                    .findResumableCheckpoint(position -> SourceEntryCodec.decodeSnapshot(position)
+                            .state()
+                            .progress()
+                            .commitMicros());
             SourceSnapshot restored = readRestoredCut(source.id());
             String restoredName = restored.checkpointName();
             if (checkpoint != null && !checkpoint.name().equals(restoredName)) {

@@ -5,16 +5,24 @@ import io.livemirror.storage.StoredCheckpoint;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Recovers from the loss of a source's log. All methods block. */
 public record ObjectRecovery(SourceObjects objects) {
     /**
      * The newest checkpoint is usable even if no log entry named it: it holds only saved transactions, and objects are
-     * deleted only for a later one.
+     * deleted only for a later one. Its position can be an earlier checkpoint's, so it is only a lower bound.
      */
     public @Nullable StoredCheckpoint findNewestCheckpoint() throws IOException {
+        return findCheckpoint(null);
+    }
+
+    /** Skips a manifest that does not match the position before it, unless {@code commitTimestampReader} is null. */
+    @Nullable
+    StoredCheckpoint findCheckpoint(@Nullable ToLongFunction<byte[]> commitTimestampReader) throws IOException {
         List<ObjectName> newestFirst = objects.listObjects().reversed();
         ObjectName checkpoint = null;
         for (ObjectName name : newestFirst) {
@@ -25,10 +33,31 @@ public record ObjectRecovery(SourceObjects objects) {
                     && name.kind() == ObjectName.Kind.POSITION
                     && name.uploadTerm() == checkpoint.uploadTerm()) {
                 byte[] position = ObjectEnvelope.readPayload(objects.readObject(name), objects.formatKey(name));
-                return new StoredCheckpoint(
-                        checkpoint.toString(), position, newestFirst.getFirst().uploadTerm());
+                if (commitTimestampReader == null
+                        || matchesPosition(checkpoint, name, commitTimestampReader.applyAsLong(position))) {
+                    return new StoredCheckpoint(
+                            checkpoint.toString(),
+                            position,
+                            newestFirst.getFirst().uploadTerm());
+                }
+                checkpoint = null;
             }
         }
         return null;
+    }
+
+    /** An upload that failed, or a copy that was taken during one, leaves a position without its manifest. */
+    private boolean matchesPosition(ObjectName checkpoint, ObjectName position, long commitTimestamp)
+            throws IOException {
+        if (position.number() + 1 == checkpoint.number()) {
+            return true;
+        }
+        try {
+            Manifest manifest = Manifest.readManifest(objects, checkpoint);
+            return position.number() >= manifest.firstRetainedNumber()
+                    && commitTimestamp >= manifest.lastCommitTimestamp();
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 }

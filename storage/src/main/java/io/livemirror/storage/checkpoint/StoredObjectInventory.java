@@ -5,6 +5,7 @@ import io.livemirror.core.io.IoClass;
 import io.livemirror.storage.CheckpointContents;
 import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.ObjectInventory;
+import io.livemirror.storage.StoredCheckpoint;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +128,12 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
                 Stream.concat(state.getReferencedNames().stream().sorted(), Stream.of(name))
                         .map(objects::formatKey)
                         .toList());
+    }
+
+    @Override
+    public @Nullable StoredCheckpoint findResumableCheckpoint(ToLongFunction<byte[]> commitTimestampReader)
+            throws IOException {
+        return new ObjectRecovery(objects).findCheckpoint(commitTimestampReader);
     }
 
     @Override
