@@ -98,10 +98,13 @@ final class MovePlanner {
                 .or(() -> addMissingReplica(source, Role.LEADER));
     }
 
-    /** Removes a lost node that has been replaced, or that never became a voter. */
+    /** Removes a lost node that has been replaced, in the log by a voter, or that never became a voter. */
     private Optional<Placement> removeLostReplica(SourceDefinition source, Role role, SourceHealth health) {
         List<Integer> holderIds = role.getNodeIds(source.placement());
-        boolean hasSurplus = holderIds.size() > loads.getTargetCount(role);
+        long replicaCount = holderIds.stream()
+                .filter(nodeId -> role != Role.LOG || health.voterIds().contains(nodeId))
+                .count();
+        boolean hasSurplus = replicaCount > loads.getTargetCount(role);
         return holderIds.stream()
                 .filter(nodeId -> holderIds.size() > 1 && nodes.lostNodeIds().contains(nodeId))
                 .filter(nodeId -> hasSurplus || !health.voterIds().contains(nodeId))

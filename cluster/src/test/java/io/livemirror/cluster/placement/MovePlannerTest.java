@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class MovePlannerTest {
     private Catalog catalog = Catalog.createInitial("test");
     private final Set<Integer> lostNodeIds = new HashSet<>();
+    private final Set<Integer> joiningNodeIds = new HashSet<>();
     private final Set<Integer> coldNodeIds = new HashSet<>();
     private final Set<Integer> quorumlessSourceIds = new HashSet<>();
     private IntToDoubleFunction weights = _ -> 1;
@@ -116,6 +117,49 @@ class MovePlannerTest {
     }
 
     @Test
+    void lostVoterStaysInThePlacementUntilItsReplacementVotes() {
+        addNodes(1, 3, 1);
+        addSources(1);
+        addNodes(4, 4, 1);
+        lostNodeIds.add(3);
+        joiningNodeIds.add(4);
+        for (int round = 0; round < 5; round++) {
+            edit(editor -> planRound(Set.of(1, 2, 4)).forEach(editor::putSource));
+        }
+        assertThat(listLoads(Role.LOG)).containsOnly(1.0);
+
+        joiningNodeIds.clear();
+        converge();
+        assertThat(listLoads(Role.LOG)).containsExactly(1.0, 1.0, 0.0, 1.0);
+    }
+
+    @Test
+    void addedNodesAreNeededUntilEverySourceCanLoseANode() {
+        addNodes(1, 1, 1);
+        addSources(24);
+        addNodes(2, 4, 1);
+        edit(editor -> editor.putNode(catalog.nodes().get(4).withDraining(true)));
+        assertThat(listNeededNodeIds()).containsExactly(2, 3);
+
+        while (!listNeededNodeIds().isEmpty()) {
+            List<SourceDefinition> changes = planRound(Set.of(1, 2, 3, 4));
+            assertThat(changes).isNotEmpty();
+            edit(editor -> changes.forEach(editor::putSource));
+        }
+
+        assertThat(catalog.sources().values()).allSatisfy(source -> {
+            assertThat(source.placement().logNodeIds()).hasSize(3);
+            assertThat(source.placement().servingNodeIds()).hasSize(2);
+        });
+    }
+
+    private List<Integer> listNeededNodeIds() {
+        return catalog.nodes().keySet().stream()
+                .filter(nodeId -> ReplicaShortage.needsNode(catalog, nodeId))
+                .toList();
+    }
+
+    @Test
     void nothingIsRemovedWhileAReplicaCatchesUp() {
         addNodes(1, 3, 1);
         addSources(12);
@@ -177,10 +221,17 @@ class MovePlannerTest {
     private List<SourceDefinition> planRound(Set<Integer> settledNodeIds) {
         Set<Integer> warmNodeIds = new HashSet<>(settledNodeIds);
         warmNodeIds.removeAll(coldNodeIds);
+        Set<Integer> readyNodeIds = new HashSet<>(settledNodeIds);
+        readyNodeIds.removeAll(joiningNodeIds);
         Map<Integer, SourceHealth> healths = new HashMap<>();
         catalog.sources()
-                .forEach((id, source) ->
-                        healths.put(id, new SourceHealth(source.placement().logNodeIds(), settledNodeIds)));
+                .forEach((id, source) -> healths.put(
+                        id,
+                        new SourceHealth(
+                                source.placement().logNodeIds().stream()
+                                        .filter(nodeId -> !joiningNodeIds.contains(nodeId))
+                                        .toList(),
+                                readyNodeIds)));
         healths.keySet().removeAll(quorumlessSourceIds);
         return new MovePlanner(
                         catalog,

@@ -74,6 +74,10 @@ public record Administration(
         Catalog updated = catalogs.update(editor -> {
             NodeDefinition node = editor.getCatalog().nodes().get(nodeId);
             if (node == null) {
+                // The balancer removes a silent node as soon as it is empty, which can be between two polls of a drain.
+                if (isDraining && editor.getCatalog().identity().disks().containsKey(nodeId)) {
+                    return;
+                }
                 throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "node %d does not exist".formatted(nodeId));
             }
             editor.putNode(node.withDraining(isDraining));
@@ -81,6 +85,9 @@ public record Administration(
                 checkRemainingNodes(editor.getCatalog(), nodeId);
             }
         });
+        if (!updated.nodes().containsKey(nodeId)) {
+            return new Outcome("node %d has left the cluster".formatted(nodeId), true);
+        }
         long replicaCount = updated.sources().values().stream()
                 .filter(source -> source.placement().logNodeIds().contains(nodeId))
                 .count();

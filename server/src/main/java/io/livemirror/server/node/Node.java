@@ -13,6 +13,7 @@ import io.livemirror.cluster.identity.NodeIdentity;
 import io.livemirror.cluster.identity.NodeRegistration;
 import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
+import io.livemirror.cluster.placement.ReplicaShortage;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.recovery.PeerCalls;
@@ -287,8 +288,15 @@ final class Node {
                 config.createListenAddress(node.httpPort()),
                 createTls(SecurityDirectory::createJdkListenerTls),
                 node.host(),
-                new HttpRoutes(
-                        authenticator, () -> acceptsSql && host.isReady(), metrics::scrape, sql, administration)));
+                new HttpRoutes(authenticator, () -> isReady(catalogs, host), metrics::scrape, sql, administration)));
+    }
+
+    /** A rolling restart stops the next node once this is true, so it also waits for replicas that have yet to be placed. */
+    private boolean isReady(CatalogService catalogs, SourceHost host) {
+        return acceptsSql
+                && !ReplicaShortage.needsNode(
+                        catalogs.getCatalog(), config.node().id())
+                && host.isReady();
     }
 
     private static boolean waitUntilReady(SourceHost host) {
