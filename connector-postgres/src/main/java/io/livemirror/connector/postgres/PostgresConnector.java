@@ -18,6 +18,7 @@ import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SchemaAdvisor;
+import io.livemirror.connector.postgres.source.SessionConnections;
 import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
@@ -110,8 +111,9 @@ final class PostgresConnector implements SourceConnector {
     @Override
     public void checkConnectionChange(int sourceId, SourceOrigin origin) {
         SourceServer server = getServer(origin);
-        try (SourceConnection control = server.connect(Purpose.CONTROL);
-                SourceConnection replication = server.connect(Purpose.REPLICATION)) {
+        SessionConnections connections = new SessionConnections(server);
+        try (SourceConnection control = connections.connect(Purpose.CONTROL);
+                SourceConnection replication = connections.connect(Purpose.REPLICATION)) {
             MappingState state = new MappingStore(services.objectStore(), sourceId).findNewestState();
             if (state != null
                     && !origin.isPaused(catalogs.getCatalog())
@@ -183,7 +185,7 @@ final class PostgresConnector implements SourceConnector {
                 () -> new ConnectorContext(
                         sourceId,
                         sourceName,
-                        getServer(origin),
+                        new SessionConnections(getServer(origin)),
                         PostgresSourceOptions.parse(origin.options()),
                         getSlot(sourceId, origin),
                         catalogs,

@@ -4,8 +4,10 @@ import io.livemirror.cluster.connector.ConnectorFactory;
 import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.connector.postgres.session.PostgresSourceOptions;
+import io.livemirror.connector.postgres.source.LockWatchdog;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.SessionConnections;
 import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
@@ -19,6 +21,8 @@ import java.util.stream.Stream;
 /** Registers {@code CREATE SOURCE ... FROM POSTGRES}, and the commands for PostgreSQL URLs. */
 public final class PostgresConnectorFactory implements ConnectorFactory {
     static final String NAME = "postgres";
+
+    private static final int COMPARISON_LOCK_KEY = "livemirror source compare".hashCode() & Integer.MAX_VALUE;
 
     @Override
     public String getName() {
@@ -54,11 +58,16 @@ public final class PostgresConnectorFactory implements ConnectorFactory {
             throws SQLException {
         String publicationName = PostgresSourceOptions.parse(options).publicationName();
         boolean isEqual = true;
-        try (SourceConnection source = new SourceServer(url).connect(SourceServer.Purpose.BULK)) {
-            SourceComparer comparer = new SourceComparer(source, new SourceConnection(mirror), sourceName);
-            for (PublishedTable table :
-                    Publication.read(source, publicationName).tables()) {
-                SourceComparer.Result result = comparer.compareTable(table);
+        SessionConnections connections = new SessionConnections(new SourceServer(url));
+        List<PublishedTable> tables;
+        try (SourceConnection source = connections.connect(SourceServer.Purpose.CONTROL)) {
+            tables = Publication.read(source, publicationName).tables();
+        }
+        for (PublishedTable table : tables) {
+            try (SourceConnection source = connections.connect(SourceServer.Purpose.BULK);
+                    LockWatchdog _ = LockWatchdog.start(connections, source, COMPARISON_LOCK_KEY)) {
+                SourceComparer.Result result =
+                        new SourceComparer(source, new SourceConnection(mirror), sourceName).compareTable(table);
                 results.accept(table.schemaName() + "." + table.name() + ": " + formatResult(result));
                 isEqual &= result.differentBucketCount() == 0;
             }

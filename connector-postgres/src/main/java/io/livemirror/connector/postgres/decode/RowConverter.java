@@ -7,6 +7,8 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.Utf8;
+import io.livemirror.core.type.ValueValidator;
 import io.livemirror.protocol.change.ChangeRow;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
@@ -114,10 +116,13 @@ public final class RowConverter {
         }
     }
 
-    /** The source produced the text and its type is no wider than the column's, so the direct cases need no checks. */
-    private static void convertValue(
-            Parser parser, byte[] data, int start, int length, ChangeRow row, int columnIndex) {
+    /** The log rejects a whole batch for one invalid value, so this fails for each that the source's type allows. */
+    private void convertValue(Parser parser, byte[] data, int start, int length, ChangeRow row, int columnIndex) {
         if (parser == Parser.TEXT) {
+            DataType type = schema.columns().get(columnIndex).type();
+            if (!ValueValidator.isValidBytes(type, data, start, length)) {
+                throw createInvalidValue(type);
+            }
             row.setBytes(columnIndex, data, start, length);
         } else if (parser == Parser.BOOLEAN) {
             row.setLong(columnIndex, data[start] == 't' ? 1 : 0);
@@ -129,6 +134,9 @@ public final class RowConverter {
             }
             row.setLong(columnIndex, isNegative ? -value : value);
         } else {
+            if (!Utf8.isValidText(data, start, length)) {
+                throw createInvalidValue(schema.columns().get(columnIndex).type());
+            }
             String text = new String(data, start, length, StandardCharsets.UTF_8);
             if (parser == Parser.WIDENED_REAL) {
                 row.setLong(columnIndex, TextFormat.parseLong(DataType.REAL, text, ZoneOffset.UTC));
@@ -136,5 +144,12 @@ public final class RowConverter {
                 row.setText(columnIndex, text);
             }
         }
+    }
+
+    private static LivemirrorException createInvalidValue(DataType type) {
+        return new LivemirrorException(
+                SqlState.DATA_EXCEPTION,
+                "a value is not valid UTF-8, or not a valid %s within the mirror's limits; correct or delete its row"
+                        .formatted(type.formatName()));
     }
 }

@@ -272,7 +272,7 @@ final class ChangeRouter {
 
     private SourceConnection getEvaluationConnection() throws SQLException {
         if (evaluationConnection == null) {
-            evaluationConnection = scope.addResource(context.server().connect(SourceServer.Purpose.CONTROL));
+            evaluationConnection = scope.addResource(context.connections().connect(SourceServer.Purpose.CONTROL));
             evaluationConnection.execute("SET lock_timeout = '1s'");
         }
         return evaluationConnection;

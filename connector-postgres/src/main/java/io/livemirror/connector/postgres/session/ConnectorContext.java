@@ -6,6 +6,7 @@ import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.source.IngestService;
 import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
+import io.livemirror.connector.postgres.source.SessionConnections;
 import io.livemirror.connector.postgres.source.SourceServer;
 import java.nio.file.Path;
 
@@ -13,7 +14,7 @@ import java.nio.file.Path;
 public record ConnectorContext(
         int sourceId,
         String sourceName,
-        SourceServer server,
+        SessionConnections connections,
 
         PostgresSourceOptions options,
         ReplicationSlot slot,
@@ -22,6 +23,25 @@ public record ConnectorContext(
         MirrorReader mirror,
         MappingStore store,
         Path spoolDirectory) {
+    public SourceServer getServer() {
+        return connections.getServer();
+    }
+
+    /** Returns the context of a new session, which chooses its server anew and ends if a connection reaches another. */
+    ConnectorContext createForSession(SessionScope scope) {
+        return new ConnectorContext(
+                sourceId,
+                sourceName,
+                new SessionConnections(getServer(), scope::endScope),
+                options,
+                slot,
+                catalogs,
+                log,
+                mirror,
+                store,
+                spoolDirectory);
+    }
+
     int getReloadCount(int tableId) {
         SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
         SourceOrigin origin = source == null ? null : source.origin();

@@ -11,6 +11,7 @@ import io.livemirror.core.error.SqlState;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,9 +25,16 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Has the source evaluate the generated columns that its stream omits, for many changes in one query. */
+/**
+ * Has the source evaluate the generated columns that its stream omits, for many changes in one query. A stored value that a
+ * second evaluation may not reproduce is read from the source's current row instead.
+ */
 final class GeneratedColumns {
-    /** A domain is replaced by its base type, so that no CHECK runs. */
+    /**
+     * A domain is replaced by its base type, so that no CHECK runs. An expression is not reproducible if it uses a function, an
+     * operator or a text search configuration of a user, which can be replaced or depend on the writer's settings, or if it
+     * can print a bytea, a float or a geometric value, which bytea_output and extra_float_digits change.
+     */
     private static final String COLUMNS_QUERY = """
             WITH RECURSIVE typed AS (
                 SELECT attrelid, attnum, attname, attcollation, atttypid AS type_oid, atttypmod AS type_modifier
@@ -40,7 +48,16 @@ final class GeneratedColumns {
                          JOIN pg_attrdef f ON f.adrelid = m.attrelid AND f.adnum = m.attnum
                          WHERE m.attrelid = ANY (?::int8[]::oid[]) AND m.attname = typed.attname AND m.attgenerated <> ''),
                    ARRAY(SELECT DISTINCT v[1]::int FROM pg_attrdef f, regexp_matches(f.adbin::text, ':varattno (\\d+)', 'g') v
-                         WHERE f.adrelid = attrelid AND f.adnum = attnum)
+                         WHERE f.adrelid = attrelid AND f.adnum = attnum),
+                   EXISTS (SELECT FROM pg_attrdef f JOIN pg_attribute m ON m.attrelid = f.adrelid AND m.attnum = f.adnum
+                           WHERE f.adrelid = typed.attrelid AND f.adnum = typed.attnum AND m.attgenerated = 's' AND (
+                               EXISTS (SELECT FROM pg_depend d WHERE d.classid = 'pg_attrdef'::regclass AND d.objid = f.oid AND d.refobjid >= 16384
+                                       AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_ts_config'::regclass))
+                               OR (f.adbin::text ~ 'COERCEVIAIO' AND f.adbin::text ~ 'type (17|60[0-4]|628|70[01]|718|\\d{5,}) '))),
+                   coalesce((SELECT min(o.oprnamespace::regnamespace::text) FROM pg_opclass c
+                             JOIN pg_amop a ON a.amopfamily = c.opcfamily AND a.amoplefttype = type_oid AND a.amoprighttype = type_oid
+                             JOIN pg_operator o ON o.oid = a.amopopr AND o.oprname = '='
+                             WHERE c.opcdefault AND c.opcintype = type_oid), 'pg_catalog')
             FROM typed JOIN pg_type y ON y.oid = type_oid AND y.typtype <> 'd'""";
 
     private static final int MAX_ROWS_LENGTH = 16 << 20;
@@ -49,7 +66,18 @@ final class GeneratedColumns {
     record Change(int xid, byte type, ByteBuffer body) {}
 
     private record Column(
-            String name, String type, String collateClause, List<String> expressions, List<Integer> inputNumbers) {}
+            String name,
+            String type,
+            String collateClause,
+            List<String> expressions,
+            List<Integer> inputNumbers,
+            boolean isRead,
+            String operatorSchema) {
+        /** Uses the type's own operator, which the key's index supports. */
+        String formatEquality(String value) {
+            return "t.%s::%s OPERATOR(%s.=) %s".formatted(name, type, operatorSchema, value);
+        }
+    }
 
     private final PublishedTable table;
     private final List<PublishedColumn> outputs;
@@ -59,6 +87,8 @@ final class GeneratedColumns {
     private final Map<Integer, Column> columns = new HashMap<>();
     private final SortedSet<Integer> inputNumbers = new TreeSet<>();
     private final Set<Integer> lookupXids = new HashSet<>();
+    private boolean readsOutputs;
+    private boolean hasLaterValues;
     /** Null until a change of the current batch needs it. */
     private @Nullable UnchangedValues unchangedValues;
 
@@ -80,6 +110,7 @@ final class GeneratedColumns {
         StringJoiner rows = new StringJoiner(", ");
         List<BitSet> unchangedOutputs = new ArrayList<>();
         lookupXids.clear();
+        hasLaterValues = false;
         unchangedValues = null;
         while (unchangedOutputs.size() < changes.size() && rows.length() < MAX_ROWS_LENGTH) {
             int index = unchangedOutputs.size();
@@ -100,15 +131,23 @@ final class GeneratedColumns {
         TextTuple values = new TextTuple(outputs.size());
         List<ByteBuffer> bodies = new ArrayList<>();
         for (byte[] line = copy.readRow(); line != null; line = copy.readRow()) {
-            values.readCopyLine(line);
+            values.readCopyLine(readsOutputs ? removeExactFlag(line) : line);
             bodies.add(values.appendTo(changes.get(bodies.size()).body, unchangedOutputs.get(bodies.size())));
         }
         return bodies;
     }
 
-    /** Returns whether the last batch read the source's current rows, so that values can be from later transactions. */
+    /** Returns whether the last batch has values of the source's current rows that can be from later transactions. */
     boolean hasReadCurrentRows() {
-        return !lookupXids.isEmpty();
+        return hasLaterValues;
+    }
+
+    /** The line's last field tells whether the current row still has the change's values. */
+    private byte[] removeExactFlag(byte[] line) {
+        hasLaterValues |= line[line.length - 2] != 't';
+        byte[] values = Arrays.copyOf(line, line.length - 2);
+        values[values.length - 1] = '\n';
+        return values;
     }
 
     /** Blocks until the source's other sessions see transactions that the stream has delivered. */
@@ -128,13 +167,16 @@ final class GeneratedColumns {
                                         row.getString(3),
                                         row.getString(4),
                                         List.of((String[]) row.getArray(5).getArray()),
-                                        List.of((Integer[]) row.getArray(6).getArray()))),
+                                        List.of((Integer[]) row.getArray(6).getArray()),
+                                        row.getBoolean(7),
+                                        row.getString(8))),
                         table.oid(),
                         table.listRelationOids())
                 .forEach(entry -> columns.put(entry.getKey(), entry.getValue()));
         for (PublishedColumn output : outputs) {
             Column column = getColumn(output.number());
             inputNumbers.addAll(column.inputNumbers);
+            readsOutputs |= column.isRead;
             if (column.expressions.size() != 1 || !layout.columnNumbers().containsAll(inputNumbers)) {
                 columns.clear();
                 throw new LivemirrorException(
@@ -145,14 +187,15 @@ final class GeneratedColumns {
         }
     }
 
-    /** Returns a row of VALUES: its number, whether each output is evaluated, and the inputs. */
+    /** Returns a row of VALUES: its number, whether each output is evaluated, the inputs, and what finds the current row. */
     private String formatRow(
             int rowNumber, Change change, BitSet unchangedOutputs, IntFunction<String> unchangedFormatter) {
         boolean hasOldTuple = TextTuple.readChange(change.type, change.body.duplicate(), oldTuple, tuple);
         StringJoiner row = new StringJoiner(", ", "(", ")").add(Integer.toString(rowNumber));
         Set<Integer> neededNumbers = new HashSet<>();
         for (int index = 0; index < outputs.size(); index++) {
-            List<Integer> numbers = getColumn(outputs.get(index).number()).inputNumbers;
+            Column output = getColumn(outputs.get(index).number());
+            List<Integer> numbers = output.isRead ? List.of() : output.inputNumbers;
             // An earlier lookup by the old key has missed the row if its key has changed since.
             boolean isUnchanged =
                     !hasOldTuple && !numbers.isEmpty() && numbers.stream().allMatch(this::isUnchanged);
@@ -167,22 +210,34 @@ final class GeneratedColumns {
                 row.add(formatLiteral(number));
             }
         }
+        if (readsOutputs) {
+            lookupXids.add(change.xid);
+            row.add("'" + Integer.toUnsignedString(change.xid) + "'")
+                    .add(Integer.toUnsignedString(change.body.getInt(change.body.position() - Integer.BYTES)) + "::oid")
+                    .add(Boolean.toString(inputNumbers.stream().noneMatch(this::isUnchanged)));
+            for (PublishedColumn key : table.listKeyColumns()) {
+                TextTuple keyTuple = hasOldTuple && isUnchanged(key.number()) ? oldTuple : tuple;
+                row.add(formatLiteral(
+                        key.number(), keyTuple.findText(layout.columnNumbers().indexOf(key.number()))));
+            }
+        }
         return row.toString();
     }
 
     /** Reads a column of the source's current row. If the row has changed again, that change follows. */
     private String formatLookup(int xid, int number) {
         lookupXids.add(xid);
+        hasLaterValues = true;
         if (table.hierarchy().hasMemberKeys()) {
             throw new LivemirrorException(
                     SqlState.DATA_EXCEPTION,
                     "an update omitted a large value that a generated column needs; set REPLICA IDENTITY FULL");
         }
         return table.listKeyColumns().stream()
-                .map(key -> getColumn(key.number()).name + " = " + formatLiteral(key.number()))
+                .map(key -> getColumn(key.number()).formatEquality(formatLiteral(key.number())))
                 .collect(Collectors.joining(
                         " AND ",
-                        "(SELECT %s FROM %s WHERE ".formatted(getColumn(number).name, table.formatRelation()),
+                        "(SELECT %s FROM %s t WHERE ".formatted(getColumn(number).name, table.formatRelation()),
                         ")"));
     }
 
@@ -202,15 +257,50 @@ final class GeneratedColumns {
         for (PublishedColumn output : outputs) {
             Column column = getColumn(output.number());
             inputs.add("column%1$d AS \".%1$d\"".formatted(++position));
-            items.add("CASE WHEN \".%d\" THEN (%s)::%s END"
-                    .formatted(position, column.expressions.getFirst(), column.type));
+            items.add(
+                    column.isRead
+                            ? "c.\".stored %d\"".formatted(output.number())
+                            : "CASE WHEN \".%d\" THEN (%s)::%s END"
+                                    .formatted(position, column.expressions.getFirst(), column.type));
         }
         for (int number : inputNumbers) {
             inputs.add(
                     "column%d%s AS %s".formatted(++position, getColumn(number).collateClause, getColumn(number).name));
         }
-        return "COPY (SELECT %s FROM (SELECT %s FROM (VALUES %s) v) i ORDER BY \".number\") TO STDOUT"
-                .formatted(items, inputs, rows);
+        if (readsOutputs) {
+            items.add("coalesce(\".exact\", false)");
+            for (String name : List.of("xid", "tableoid", "complete")) {
+                inputs.add("column%d AS \".%s\"".formatted(++position, name));
+            }
+            for (PublishedColumn key : table.listKeyColumns()) {
+                inputs.add("column%d AS \".key %d\"".formatted(++position, key.number()));
+            }
+        }
+        return "COPY (SELECT %s FROM (SELECT %s FROM (VALUES %s) v) i %s ORDER BY \".number\") TO STDOUT"
+                .formatted(items, inputs, rows, readsOutputs ? formatCurrentRowJoin() : "");
+    }
+
+    /** The stored values are exact if the change's transaction wrote the row, or if the row still has the change's inputs. */
+    private String formatCurrentRowJoin() {
+        StringJoiner items = new StringJoiner(", ");
+        StringJoiner sameInputs = new StringJoiner(" AND ").add("i.\".complete\"");
+        for (PublishedColumn output : outputs) {
+            Column column = getColumn(output.number());
+            if (column.isRead) {
+                items.add("t.%s AS \".stored %d\"".formatted(column.name, output.number()));
+                column.inputNumbers.forEach(number ->
+                        sameInputs.add("ROW(t.%1$s)::text = ROW(i.%1$s)::text".formatted(getColumn(number).name)));
+            }
+        }
+        StringJoiner conditions = new StringJoiner(" AND ");
+        for (PublishedColumn key : table.listKeyColumns()) {
+            conditions.add(getColumn(key.number()).formatEquality("i.\".key %d\"".formatted(key.number())));
+        }
+        if (table.hierarchy().hasMemberKeys()) {
+            conditions.add("t.tableoid = i.\".tableoid\"");
+        }
+        return "LEFT JOIN LATERAL (SELECT %s, t.xmin::text = i.\".xid\" OR (%s) AS \".exact\" FROM %s t WHERE %s LIMIT 1) c ON true"
+                .formatted(items, sameInputs, table.formatRelation(), conditions);
     }
 
     private boolean isUnchanged(int number) {

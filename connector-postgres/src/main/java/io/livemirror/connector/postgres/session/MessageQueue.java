@@ -25,6 +25,14 @@ final class MessageQueue {
         return messages.isEmpty() ? stream.readMessage() : messages.remove();
     }
 
+    /** Blocks for the next message, and returns its type. */
+    byte peekType() throws SQLException {
+        if (messages.isEmpty()) {
+            messages.add(stream.readMessage());
+        }
+        return messages.element().get(messages.element().position());
+    }
+
     /** Returns the next messages, which the caller must not modify. It can block until the next heartbeat. */
     Iterable<ByteBuffer> peekMessages() throws SQLException {
         long startNanos = System.nanoTime();

@@ -17,6 +17,7 @@ import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,13 +25,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows a source from its saved position until this node stops leading it or anything fails. It has six threads: the
- * stream, its confirmations, the heartbeats, the catalog poll, the loads and the poll of their locks. Nothing is repaired in place: the next session starts afresh.
+ * stream, its confirmations, the heartbeats, the catalog poll, the loads and the deletion of ranges. Nothing is repaired in place: the next session starts afresh.
  */
 public final class SourceSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceSession.class);
     private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long STATE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(15);
-    private static final long LOCK_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long CONNECTION_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ConnectorContext context;
@@ -43,10 +44,11 @@ public final class SourceSession {
 
     private volatile @Nullable StreamOpener opener;
     private volatile @Nullable ReplicationStream stream;
+    private final CountDownLatch streamOpened = new CountDownLatch(1);
     private boolean isSlotUndecodable;
 
     public SourceSession(ConnectorContext context) {
-        this.context = context;
+        this.context = context.createForSession(scope);
     }
 
     /** Returns the session that follows this one, which has ended. */
@@ -109,7 +111,7 @@ public final class SourceSession {
     static String describeFailure(ConnectorContext context, Throwable failure) {
         return switch (failure) {
             case SQLException exception ->
-                context.server().convertFailure(exception).getMessage();
+                context.getServer().convertFailure(exception).getMessage();
             case LivemirrorException exception -> exception.getMessage();
             case IOException _, CancellationException _ -> failure.toString();
             default -> {
@@ -122,6 +124,7 @@ public final class SourceSession {
     private void followStream(LogWriter log) throws SQLException, IOException, InterruptedException {
         migrateTextColumns(log.getPosition().stateId());
         SourceConnection control = connect(Purpose.CONTROL);
+        scope.startThread(context.formatThreadName("heartbeat"), this::emitHeartbeats);
         StreamOpener streamOpener = new StreamOpener(context, scope, log, control);
         opener = streamOpener;
         StreamOpener.Start start = streamOpener.openStream(isSlotUndecodable);
@@ -140,16 +143,10 @@ public final class SourceSession {
         scope.startThread(
                 context.formatThreadName("position"),
                 () -> PositionReporter.reportPositions(
-                        context.server(), start.stream(), log::getConfirmableLsn, watcher::getAwaitedXid));
+                        context.connections(), start.stream(), log::getConfirmableLsn, watcher::getAwaitedXid));
         LOGGER.info("Following source {} from PostgreSQL", context.sourceName());
-        scope.startThread(
-                context.formatThreadName("heartbeat"),
-                () -> HeartbeatEmitter.emitHeartbeats(
-                        connect(Purpose.CONTROL),
-                        context.slot(),
-                        context.options().heartbeatIntervalMicros() * 1000));
+        streamOpened.countDown();
         scope.startThread(context.formatThreadName("catalog"), () -> watchSource(watcher, log, firstLsn));
-        scope.startThread(context.formatThreadName("locks"), this::watchLocks);
         scope.startThread(context.formatThreadName("ranges"), new RangeDeleter(context, followed, scope)::deleteRanges);
         scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed));
         new StreamApplier(context, followed, watcher, scope, start.stream()).applyStream();
@@ -197,18 +194,16 @@ public final class SourceSession {
         }
     }
 
-    private void watchLocks() throws InterruptedException {
+    /** This connection has a short timeout, and also detects the loss of those that have none. */
+    private void emitHeartbeats() throws SQLException, InterruptedException {
+        SourceConnection connection = connect(Purpose.HEARTBEAT);
+        HeartbeatEmitter emitter = new HeartbeatEmitter(
+                connection, context.slot(), context.options().heartbeatIntervalMicros() * 1000);
         while (true) {
-            scope.sleepNanos(LOCK_POLL_NANOS);
-            try {
-                if (context.server().closeBlockingConnections()) {
-                    LOGGER.info(
-                            "A load of source {} blocked a statement on the server, so it will restart",
-                            context.sourceName());
-                }
-            } catch (SQLException exception) {
-                LOGGER.debug("Cannot read the locks of source {}", context.sourceName(), exception);
+            if (streamOpened.await(CONNECTION_POLL_NANOS, TimeUnit.NANOSECONDS)) {
+                emitter.emitHeartbeats(CONNECTION_POLL_NANOS);
             }
+            context.connections().closeLostConnections(connection);
         }
     }
 
@@ -239,6 +234,6 @@ public final class SourceSession {
     }
 
     private SourceConnection connect(Purpose purpose) throws SQLException {
-        return scope.addResource(context.server().connect(purpose));
+        return scope.addResource(context.connections().connect(purpose));
     }
 }

@@ -1,6 +1,7 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.decode.RowShape;
+import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -8,7 +9,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
-import java.time.Duration;
 
 /**
  * Turns the replication stream into the source's log. It holds the tables' lock from the first message after a heartbeat
@@ -16,13 +16,11 @@ import java.time.Duration;
  */
 final class StreamApplier {
     private static final long NO_HEARTBEAT = Long.MIN_VALUE;
-    /** Below the log's limit, so that the error names the source's clock. */
-    private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(4);
-
     private final String heartbeatPrefix;
     private final FollowedTables tables;
     private final SchemaWatcher watcher;
     private final SessionScope scope;
+    private final ReplicationStream stream;
     private final MessageQueue messages;
     private final ChangeRouter router;
     private int xid;
@@ -38,6 +36,7 @@ final class StreamApplier {
         this.tables = tables;
         this.watcher = watcher;
         this.scope = scope;
+        this.stream = stream;
         messages = new MessageQueue(stream);
         router = new ChangeRouter(context, tables, watcher, scope, messages);
     }
@@ -69,7 +68,9 @@ final class StreamApplier {
             case 'I', 'U', 'D' -> router.applyChange(xid, type, message);
             case 'B' -> {
                 long lsn = message.getLong();
-                long micros = checkTimestamp(message.getLong() + ReplicationStream.EPOCH_MICROS);
+                long commitMicros = message.getLong() + ReplicationStream.EPOCH_MICROS;
+                // A transaction with a replication origin has the time of another server.
+                long micros = messages.peekType() == 'O' ? tables.log.getTimestamp() : checkTimestamp(commitMicros);
                 xid = message.getInt();
                 watcher.recordTransaction(xid, lsn, micros);
                 tables.advanceTo(lsn, micros);
@@ -124,13 +125,8 @@ final class StreamApplier {
         return true;
     }
 
-    private static long checkTimestamp(long micros) {
-        long skewMillis = micros / 1000 - System.currentTimeMillis();
-        if (skewMillis > MAX_CLOCK_SKEW.toMillis()) {
-            throw new LivemirrorException(
-                    SqlState.DATETIME_FIELD_OVERFLOW,
-                    "the source's clock is " + skewMillis + " ms ahead of this node's; synchronize the clocks");
-        }
-        return micros;
+    /** A time after the message was sent comes from a clock that has been set back since, so the previous time replaces it. */
+    private long checkTimestamp(long micros) {
+        return micros > stream.getSentMicros() ? tables.log.getTimestamp() : HeartbeatEmitter.checkTimestamp(micros);
     }
 }

@@ -8,6 +8,7 @@ import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+import io.livemirror.connector.postgres.source.LockWatchdog;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.ReplicationStream;
@@ -214,12 +215,13 @@ final class StreamOpener {
     /** The caller first checks the slot's position, because a slot that has advanced may be in use by another cluster. */
     private ReplicationStream startStream(SourceConnection replication, long startLsn) throws SQLException {
         slot.terminateSender(control);
+        LockWatchdog.terminateReaders(control, slot.getLockKey());
 
         return new ReplicationStream(replication, slot, context.options().publicationName(), startLsn, pacer);
     }
 
     private SourceConnection connect(Purpose purpose) throws SQLException {
         return scope.addResource(
-                context.server().connect(purpose, purpose == Purpose.REPLICATION ? pacer.getBufferBytes() : 0));
+                context.connections().connect(purpose, purpose == Purpose.REPLICATION ? pacer.getBufferBytes() : 0));
     }
 }

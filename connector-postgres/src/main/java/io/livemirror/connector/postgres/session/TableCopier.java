@@ -4,6 +4,7 @@ import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.CopyStream;
+import io.livemirror.connector.postgres.source.LockWatchdog;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
@@ -70,7 +71,8 @@ final class TableCopier {
     }
 
     /** Copies the rows that the open transaction of {@code connection} sees. */
-    void copyRows(SourceConnection connection) throws SQLException, IOException, InterruptedException {
+    void copyRows(SourceConnection connection, LockWatchdog watchdog)
+            throws SQLException, IOException, InterruptedException {
         String sizeQuery =
                 "SELECT coalesce(max(pg_relation_size(oid::oid)), 0) / current_setting('block_size')::int FROM unnest(?::int8[]) oid";
         long[] oids =
@@ -84,7 +86,8 @@ final class TableCopier {
         for (int index = 0; index < helperCount; index++) {
             scope.startThread(context.formatThreadName("copy"), () -> {
                 try (SourceConnection helper =
-                        scope.addResource(context.server().connect(Purpose.BULK))) {
+                        scope.addResource(context.connections().connect(Purpose.BULK))) {
+                    watchdog.guardConnection(helper);
                     // The server cannot see that the first connection waits for this one, so DDL that queued between
                     // their locks would block all three forever.
                     helper.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '"

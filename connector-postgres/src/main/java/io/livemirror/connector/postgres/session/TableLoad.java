@@ -1,6 +1,7 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.decode.ChangeDecoder;
+import io.livemirror.connector.postgres.source.LockWatchdog;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
@@ -89,25 +90,29 @@ final class TableLoad {
     private void loadTable() throws SQLException, IOException, InterruptedException {
         XidSnapshot snapshot;
         long snapshotLsn;
-        try (SourceConnection connection = scope.addResource(context.server().connect(Purpose.BULK))) {
+        try (SourceConnection connection =
+                scope.addResource(context.connections().connect(Purpose.BULK))) {
             String lastXid = connection.queryText("SELECT pg_current_xact_id()");
             while (!connection
                     .queryText("SELECT (pg_snapshot_xmin(pg_current_snapshot()) > ?::xid8)::text", lastXid)
                     .equals("true")) {
                 scope.sleepNanos(POLL_NANOS);
             }
-            // The lock precedes the snapshot, because a table that is rewritten after a snapshot is empty for it.
-            connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + source.formatRelation()
-                    + " IN ACCESS SHARE MODE");
-            snapshot = XidSnapshot.read(connection);
-            if (!Publication.hasTable(connection, context.options().publicationName(), source)) {
-                throw new LivemirrorException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "its definition changed as its load began, so the load will restart");
+            try (LockWatchdog watchdog = LockWatchdog.start(
+                    context.connections(), connection, context.slot().getLockKey())) {
+                // The lock precedes the snapshot, because a table that is rewritten after a snapshot is empty for it.
+                connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + source.formatRelation()
+                        + " IN ACCESS SHARE MODE");
+                snapshot = XidSnapshot.read(connection);
+                if (!Publication.hasTable(connection, context.options().publicationName(), source)) {
+                    throw new LivemirrorException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "its definition changed as its load began, so the load will restart");
+                }
+                snapshotLsn = ReplicationSlot.parseLsn(connection.queryText("SELECT pg_current_wal_insert_lsn()"));
+                phase = "copying";
+                copier.copyRows(connection, watchdog);
             }
-            snapshotLsn = ReplicationSlot.parseLsn(connection.queryText("SELECT pg_current_wal_insert_lsn()"));
-            phase = "copying";
-            copier.copyRows(connection);
         }
         phase = "applying the changes made during the copy";
         while (!isComplete) {

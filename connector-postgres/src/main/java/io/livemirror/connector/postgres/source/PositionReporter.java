@@ -18,7 +18,10 @@ public final class PositionReporter {
 
     /** Runs until the stream's connection fails or is closed. {@code awaitedXid} is a commit that is not yet visible, or 0. */
     public static void reportPositions(
-            SourceServer server, ReplicationStream stream, LongSupplier confirmableLsn, IntSupplier awaitedXid)
+            SessionConnections connections,
+            ReplicationStream stream,
+            LongSupplier confirmableLsn,
+            IntSupplier awaitedXid)
             throws SQLException, InterruptedException {
 
         int previousXid = 0;
@@ -28,7 +31,7 @@ public final class PositionReporter {
             intervalCount = xid != 0 && xid == previousXid ? intervalCount + 1 : 1;
             previousXid = xid;
             if (intervalCount % STALLED_INTERVAL_COUNT == 0) {
-                releaseCommit(server, xid);
+                releaseCommit(connections, xid);
             }
             stream.confirmPosition(confirmableLsn.getAsLong());
             Thread.sleep(INTERVAL);
@@ -39,8 +42,9 @@ public final class PositionReporter {
      * The connector reads the catalog only once transaction {@code xid} is visible. If that commit in turn waits for the
      * mirror, this confirms it on a physical stream. That has no slot, so the source's slot stays behind the saved position.
      */
-    private static void releaseCommit(SourceServer server, int xid) throws SQLException, InterruptedException {
-        try (SourceConnection connection = server.connect(SourceServer.Purpose.REPLICATION)) {
+    private static void releaseCommit(SessionConnections connections, int xid)
+            throws SQLException, InterruptedException {
+        try (SourceConnection connection = connections.connect(SourceServer.Purpose.REPLICATION)) {
             if (!connection.queryText("SELECT " + MATCHES_STANDBY_NAMES).equals("t")
                     || XidSnapshot.read(connection).includesTransaction(xid)) {
                 return;

@@ -44,6 +44,11 @@ public record ReplicationSlot(String ownerId, int sourceId, int generation) {
                 .substring(0, 23);
     }
 
+    /** Marks the connections of the source's loads; see {@link LockWatchdog}. */
+    public int getLockKey() {
+        return name().hashCode() & Integer.MAX_VALUE;
+    }
+
     /**
      * Replaces any slot of this name, and returns the new slot's first position. It waits for the source's running
      * transactions. From version 17 on, standbys that synchronize slots keep a copy.

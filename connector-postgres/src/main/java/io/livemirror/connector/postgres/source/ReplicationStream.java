@@ -113,6 +113,11 @@ public final class ReplicationStream {
         return boundary.fingerprint;
     }
 
+    /** Returns the server's time when it sent the last message that was read. */
+    public long getSentMicros() {
+        return sentMicros;
+    }
+
     /** Returns whether the server failed at WAL that it will never decode, such as a change without its publication. */
     public boolean isUndecodable() {
         return isUndecodable;
@@ -145,7 +150,9 @@ public final class ReplicationStream {
         try {
             frame = copy.readFrame();
         } catch (SQLException exception) {
-            isUndecodable = String.valueOf(exception.getSQLState()).matches("(0A|22|42|54)...");
+            // The text of a value above 1 GiB is an internal error, whose message is never translated.
+            isUndecodable = String.valueOf(exception.getSQLState()).matches("(0A|22|42|54)...")
+                    || String.valueOf(exception.getMessage()).contains("invalid memory alloc request size");
             throw exception;
         }
         if (frame == null) {

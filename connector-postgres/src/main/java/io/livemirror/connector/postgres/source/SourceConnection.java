@@ -34,8 +34,9 @@ public final class SourceConnection implements AutoCloseable {
         return connection.getMetaData().getDatabaseMajorVersion();
     }
 
-    int getBackendPid() throws SQLException {
-        return connection.unwrap(BaseConnection.class).getBackendPID();
+    /** {@code seconds} is 0 for no timeout. */
+    void setSocketTimeout(int seconds) throws SQLException {
+        connection.setNetworkTimeout(Runnable::run, seconds * 1000);
     }
 
     boolean isClosed() {

@@ -8,10 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
@@ -48,21 +46,36 @@ public final class SourceServer {
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
             SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off; SET statement_timeout = 0;
             SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0; SET synchronous_commit = local;
-            SET default_transaction_isolation = 'read committed'; SET jit = off; SET standard_conforming_strings = on""";
+            SET default_transaction_isolation = 'read committed'; SET jit = off; SET standard_conforming_strings = on;
+            SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4""";
 
-    private static final int SOCKET_TIMEOUT_SECONDS = 60;
-
-    /** What a connection is for. Only a BULK connection may be silent for longer than the socket timeout. */
+    /**
+     * What a connection is for. Only BULK and REPLICATION connections can be silent for long, so {@link SessionConnections}
+     * detects their loss. The server ends the transaction or the write that a stalled node leaves on another.
+     */
     public enum Purpose {
-        CONTROL,
-        BULK,
-        REPLICATION
+        CONTROL(60, "SET idle_in_transaction_session_timeout = '20s'; SET tcp_user_timeout = '20s'"),
+        HEARTBEAT(10, ""),
+        BULK(0, ""),
+        REPLICATION(
+                0,
+                "SELECT set_config('wal_sender_timeout', '1min', false) WHERE current_setting('wal_sender_timeout') = '0'");
+
+        private final int socketTimeoutSeconds;
+        private final String settings;
+
+        Purpose(int socketTimeoutSeconds, String settings) {
+            this.socketTimeoutSeconds = socketTimeoutSeconds;
+            this.settings = settings;
+        }
     }
 
+    private static final int SETUP_TIMEOUT_SECONDS = 20;
+
     private final String address;
-    private final String jdbcUrl;
+    private final List<String> hosts;
+    private final String encodedDatabase;
     private final LibpqTls tls;
-    private final Map<Integer, SourceConnection> bulkConnectionsByPid = new ConcurrentHashMap<>();
     private final Properties properties = new Properties();
 
     public SourceServer(String url) {
@@ -73,11 +86,13 @@ public final class SourceServer {
         }
         String database = matcher.group(4) == null ? "" : matcher.group(4);
         address = matcher.group(3) + "/" + decodeText(database);
-        jdbcUrl = "jdbc:postgresql://" + matcher.group(3) + "/" + database.replace("+", "%2B");
+        hosts = List.of(matcher.group(3).split(",", -1));
+        encodedDatabase = database.replace("+", "%2B");
         properties.setProperty("ApplicationName", "livemirror");
         properties.setProperty("tcpKeepAlive", "true");
-        properties.setProperty("loginTimeout", "20");
-        if (matcher.group(3).contains(",")) {
+        properties.setProperty("loginTimeout", Integer.toString(SETUP_TIMEOUT_SECONDS));
+        properties.setProperty("socketTimeout", Integer.toString(SETUP_TIMEOUT_SECONDS));
+        if (hosts.size() > 1) {
             properties.setProperty("targetServerType", "primary");
         }
         if (matcher.group(1) != null) {
@@ -103,14 +118,17 @@ public final class SourceServer {
     }
 
     public SourceConnection connect(Purpose purpose) throws SQLException {
-        return connect(purpose, 0);
+        return connectToPrimary(purpose, 0).connection();
     }
 
-    /** {@code receiveBufferBytes} is 0 for the kernel's automatic size. */
-    public SourceConnection connect(Purpose purpose, int receiveBufferBytes) throws SQLException {
+    /** Chooses among the URL's hosts. {@code receiveBufferBytes} is 0 for the kernel's automatic size. */
+    Backend connectToPrimary(Purpose purpose, int receiveBufferBytes) throws SQLException {
+        return PrimarySelector.selectBackend(hosts, host -> connectToHost(host, purpose, receiveBufferBytes));
+    }
+
+    Backend connectToHost(String host, Purpose purpose, int receiveBufferBytes) throws SQLException {
         Properties all = new Properties();
         all.putAll(properties);
-        all.setProperty("socketTimeout", Integer.toString(purpose == Purpose.BULK ? 0 : SOCKET_TIMEOUT_SECONDS));
         if (receiveBufferBytes > 0) {
             all.setProperty("socketFactory", ReceiveBufferSocketFactory.class.getName());
             all.setProperty("socketFactoryArg", Integer.toString(receiveBufferBytes));
@@ -121,42 +139,18 @@ public final class SourceServer {
             all.setProperty("preferQueryMode", "simple");
             all.setProperty("assumeMinServerVersion", "10");
         }
-        SourceConnection source = new SourceConnection(tls.openConnection(new Driver(), jdbcUrl, all));
+        SourceConnection source = new SourceConnection(
+                tls.openConnection(new Driver(), "jdbc:postgresql://" + host + "/" + encodedDatabase, all));
         try {
-            source.execute(SESSION_SETTINGS);
-            if (purpose == Purpose.BULK) {
-                bulkConnectionsByPid.put(source.getBackendPid(), source);
-            }
-            if (source.getMajorVersion() >= 17) {
-                source.execute("SET transaction_timeout = 0");
-            }
+            source.execute(SESSION_SETTINGS
+                    + (source.getMajorVersion() >= 17 ? "; SET transaction_timeout = 0; " : "; ")
+                    + purpose.settings);
+            Backend backend = Backend.read(source, host);
+            source.setSocketTimeout(purpose.socketTimeoutSeconds);
+            return backend;
         } catch (SQLException exception) {
             source.close();
             throw exception;
-        }
-        return source;
-    }
-
-    /**
-     * Closes each BULK connection for whose lock another session has waited a second, and returns whether there was one. All
-     * writes to a table queue behind DDL that waits for a load.
-     */
-    public boolean closeBlockingConnections() throws SQLException {
-        bulkConnectionsByPid.values().removeIf(SourceConnection::isClosed);
-        if (bulkConnectionsByPid.isEmpty()) {
-            return false;
-        }
-        try (SourceConnection connection = connect(Purpose.CONTROL)) {
-            List<SourceConnection> blocking = connection
-                    .queryRows(
-                            "SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE waitstart < now() - interval '1 s'",
-                            row -> row.getInt(1))
-                    .stream()
-                    .map(bulkConnectionsByPid::get)
-                    .filter(Objects::nonNull)
-                    .toList();
-            blocking.forEach(SourceConnection::close);
-            return !blocking.isEmpty();
         }
     }
 
