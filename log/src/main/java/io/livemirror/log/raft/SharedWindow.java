@@ -66,11 +66,15 @@ public final class SharedWindow {
             }
         }
 
+        public void cancelRequest() {
+            requestedBytesByShare.remove(this);
+            grantRequests();
+        }
+
         /** Gives back everything, and cancels a waiting request. */
         public void release() {
-            requestedBytesByShare.remove(this);
             setBytes(0);
-            grantRequests();
+            cancelRequest();
         }
 
         /** A holder never waits for its own bytes, which it may be unable to use until it has more. */

@@ -91,8 +91,6 @@ public final class IngestCoordinator {
     public void advanceStreams(long savedIndex, SourceState savedState) {
         expireStreams();
         appendItems();
-        itemMemory.settleShare(
-                RemoteStream.computeWindowBytes(group), environment.clock().getMicros());
         if (controller != null && group.isLeader()) {
             LivemirrorException oversized = controller.applyVerdict(local);
             recordError(oversized);
@@ -110,6 +108,8 @@ public final class IngestCoordinator {
         for (RemoteStream stream : streams.values()) {
             stream.reportState(group, tail.getState().epoch(), savedState);
         }
+        itemMemory.settleShare(
+                RemoteStream.computeWindowBytes(group), environment.clock().getMicros());
         error = tail.getState().progress().sequence() > errorSequence ? null : error;
     }
 

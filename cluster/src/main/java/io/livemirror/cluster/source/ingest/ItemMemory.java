@@ -42,6 +42,15 @@ final class ItemMemory {
         return requestedBytes > 0;
     }
 
+    /** States that the sender repeats no item, because another member has relayed it or the epoch has ended. */
+    void cancelRequest() {
+        if (isWaiting()) {
+            share.cancelRequest();
+        }
+        requestedBytes = 0;
+        grantedBytes = 0;
+    }
+
     /** States that an item has been appended, or is being validated. */
     void recordProgress(long nowMicros) {
         holdStartMicros = nowMicros;

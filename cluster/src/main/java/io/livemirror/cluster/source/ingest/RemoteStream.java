@@ -137,12 +137,14 @@ final class RemoteStream {
                     computeWindowBytes(group),
                     poll == null ? 0 : poll.sentMicros()));
         }
-        if (isOpen && poll != null && !memory.isWaiting()) {
+        if (isOpen && poll != null) {
             long missingNumber = epoch.itemCount() + 1;
             while (items.containsKey(missingNumber)) {
                 missingNumber++;
             }
-            if (missingNumber <= poll.sentNumber()) {
+            if (missingNumber > poll.sentNumber()) {
+                memory.cancelRequest();
+            } else if (!memory.isWaiting()) {
                 sendMessage(new StreamMessage.Missing(epochId, missingNumber, poll.rewindCount()));
             }
         } else if (!isOpen && epochId != 0 && (isKnown || group.isLeader()) && (poll != null || !hasReportedEnd)) {
@@ -155,6 +157,7 @@ final class RemoteStream {
     void selectEpoch(long newEpochId) {
         if (newEpochId != epochId) {
             epochId = newEpochId;
+            memory.cancelRequest();
             discardItems();
             reportedNumber = 0;
             refusedNumber = 0;

@@ -60,6 +60,23 @@ class ItemMemoryTest {
         assertThat(environment.itemWindow().getUsedBytes()).isZero();
     }
 
+    @Test
+    void newEpochGivesBackAGrantAtOnce() {
+        Source first = new Source();
+        Source second = new Source();
+        first.receiveItem(0);
+        second.receiveItem(0);
+        first.stream.discardItems();
+        first.memory.settleShare(WINDOW_BYTES, 0);
+        second.memory.settleShare(WINDOW_BYTES, 0);
+        assertThat(environment.itemWindow().getUsedBytes()).isPositive();
+
+        second.stream.selectEpoch(2);
+        second.memory.settleShare(WINDOW_BYTES, 0);
+
+        assertThat(environment.itemWindow().getUsedBytes()).isZero();
+    }
+
     private final class Source {
         final IncomingMessage message = new IncomingMessage(
                 null,

@@ -61,7 +61,8 @@ final class SimulatedProcess {
         catalogs = new CatalogService(cluster.objectStore.reliableStore);
         Executor backgroundExecutor = createExecutor(() -> 20 * Scheduler.MILLISECOND);
         engine = new LocalStorageEngine(
-                new StorageConfiguration(Path.of("spill"), 256 << 20, 16, 64, 32, 48, Duration.ofMillis(200), 16),
+                new StorageConfiguration(
+                        Path.of("spill"), node.storageMemoryBytes, 16, 64, 32, 48, Duration.ofMillis(200), 16),
                 node.disk,
                 node.objectStore,
                 node,

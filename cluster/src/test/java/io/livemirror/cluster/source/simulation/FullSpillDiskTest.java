@@ -1,0 +1,56 @@
+package io.livemirror.cluster.source.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.core.io.DiskSpace;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A replica's memory is full, and its disk has room for the temporary file of an upload but not for a spill. */
+class FullSpillDiskTest {
+    private static final DiskSpace NEARLY_FULL = new DiskSpace(1 << 30, () -> 100 << 20);
+
+    @Test
+    void restartedLeaderUploadsBeforeItHasReplayedItsBacklog() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 1)) {
+            SimulatedNode node = cluster.getNode(1);
+            SimulatedSender sender = cluster.addSender();
+            cluster.scheduler.runFor(2 * Scheduler.SECOND);
+            cluster.objectStore.failureProbability = 1;
+            cluster.scheduler.runFor(10 * Scheduler.SECOND);
+            long savedSequence = sender.savedSequence;
+            cluster.objectStore.failureProbability = 0;
+
+            restartWithoutRoom(node);
+
+            cluster.scheduler.runFor(3 * Scheduler.SECOND);
+            assertThat(node.process.sourceNode.findStore(sender.sourceId)).isNull();
+            cluster.waitUntil("the sender saves again", () -> sender.savedSequence > savedSequence + 100);
+            cluster.checkConvergence();
+        }
+    }
+
+    @Test
+    void followerRestoresTheCheckpointThatItCannotReach() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+            SimulatedSender sender = cluster.addSender();
+            cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+            cluster.waitUntil("the cluster settles", cluster::isSettled);
+            restartWithoutRoom(cluster.getNode(2));
+            cluster.waitUntil("the follower serves", cluster::isSettled);
+            cluster.objectStore.failureProbability = 1;
+            cluster.scheduler.runFor(10 * Scheduler.SECOND);
+
+            cluster.objectStore.failureProbability = 0;
+
+            cluster.checkConvergence();
+        }
+    }
+
+    private static void restartWithoutRoom(SimulatedNode node) {
+        node.kill();
+        node.storageMemoryBytes = 1 << 20;
+        node.disk.setReportedSpace(NEARLY_FULL);
+        node.start();
+    }
+}
