@@ -332,7 +332,7 @@ final class SourceReplica {
         }
         error = error == null ? recovery.findError() : error;
         error = error == null && group.isLeader() ? checkpointFailures.findError() : error;
-        String stallError = stalls.findError(committed.getState());
+        String stallError = stalls.findError(committed.getState(), session);
         return new ReplicaReport(
                 definition.id(),
                 group.getLeaderId(),

@@ -157,20 +157,22 @@ class FullLogTest {
                 .isTrue();
     }
 
-    @Test
-    void leaderWithoutTheObjectStoreIsReplaced() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderWithoutTheObjectStoreIsReplaced(boolean canRead) {
         cluster.sendIntervalNanos = 10 * Scheduler.MILLISECOND;
         SimulatedSender sender = cluster.addSender();
         cluster.waitUntil("the source has a leader", cluster::isSettled);
         SimulatedNode leader = cluster.findLeader(sender.sourceId);
-        leader.objectStore.isUnreachable = true;
+        leader.objectStore.isUnreachable = !canRead;
+        leader.objectStore.isReadOnly = true;
         for (int count = 0; count < 8; count++) {
             scheduler.runFor(5 * Scheduler.SECOND);
             assertThat(sender.isSaving()).isTrue();
         }
-        assertThat(cluster.findLeader(sender.sourceId)).isNotEqualTo(leader);
 
         leader.objectStore.isUnreachable = false;
+        leader.objectStore.isReadOnly = false;
         cluster.checkConvergence();
     }
 

@@ -16,6 +16,7 @@ final class RemoteObjectStore implements ObjectStore {
     final MemoryObjectStore cache = new MemoryObjectStore();
 
     boolean isUnreachable;
+    boolean isReadOnly;
     /** Selects the keys whose bodies arrive as zeros. */
     Predicate<String> zeroedKeys = _ -> false;
 
@@ -36,6 +37,9 @@ final class RemoteObjectStore implements ObjectStore {
 
     @Override
     public void put(String key, MemorySegment content) throws IOException {
+        if (isReadOnly) {
+            throw new IOException("this node may not write to the object store");
+        }
         getRemote().put(key, content);
     }
 

@@ -60,6 +60,28 @@ class StalledSourceTest {
     }
 
     @Test
+    void sourceWhoseReplayStandsStillReportsThat() {
+        cluster.nodes.forEach(node -> node.maximumReplayNanos = 40 * Scheduler.SECOND);
+        cluster.waitUntil("the source has an error", () -> cluster.findSourceError(sender.sourceId) != null);
+        assertThat(cluster.findSourceError(sender.sourceId)).startsWith("cannot save: replay on node");
+
+        cluster.nodes.forEach(node -> node.maximumReplayNanos = SimulatedNode.HEALTHY_LATENCY_NANOS);
+        cluster.checkConvergence();
+        assertThat(cluster.findSourceError(sender.sourceId)).isNull();
+    }
+
+    @Test
+    void singleNodeWithAStalledDiskReportsThat() {
+        try (SimulatedCluster single = new SimulatedCluster(1, 1)) {
+            SimulatedSender singleSender = single.addSender();
+            assertThat(singleSender.isSaving()).isTrue();
+            single.getNode(1).maximumWriteNanos = 1_000 * Scheduler.SECOND;
+            single.waitUntil("the source has an error", () -> single.findSourceError(singleSender.sourceId) != null);
+            assertThat(single.findSourceError(singleSender.sourceId)).contains("do not complete their writes");
+        }
+    }
+
+    @Test
     void memberThatIsCutOffReportsNoErrorForASourceThatSaves() {
         cluster.network.partition(leader.id, leader.id % 3 + 1);
         scheduler.runFor(6 * Scheduler.SECOND);
