@@ -77,6 +77,12 @@ final class ChangeSequence {
         }
     }
 
+    /** Prepares a migrated sequence for {@link #runBurst}. */
+    void addBurstColumn(List<Connection> shards) throws SQLException {
+        scripts.add(generator.generateBurstColumn());
+        finishMigrations(shards);
+    }
+
     /** Runs, on a migrated sequence, steps that undo each other in the catalog and have changes of rows between them. */
     void runBurst(List<Connection> shards) throws SQLException {
         scripts.addAll(generator.generateBurst(formatChanges(12)));

@@ -46,6 +46,7 @@ final class MigrationGenerator {
     private final Set<String> recreatedNames = new HashSet<>();
     private String table = "table_0";
     private String enumLabel = "label_0";
+    private String burstColumn = "";
     private int nameCount;
 
     /** {@code sampleLiterals} has a constant of each built-in type. */
@@ -96,6 +97,13 @@ final class MigrationGenerator {
         }
     }
 
+    /** Returns the addition of the column that {@link #generateBurst} can replace. */
+    String generateBurstColumn() {
+        String definition = defineColumn("integer");
+        burstColumn = definition.substring(0, definition.indexOf(' '));
+        return "ALTER TABLE " + table + " ADD " + definition;
+    }
+
     /** Returns transactions that replace a partition or the last column by one that looks the same, around {@code changes}. */
     List<String> generateBurst(String changes) {
         if (structure == Structure.PARTITIONED && !members.isEmpty()) {
@@ -106,14 +114,11 @@ final class MigrationGenerator {
                             .formatted(
                                     random.nextInt(30), member, table, formatBound(member), table, getNumber(member)));
         }
-        String definition = defineColumn("integer");
-        String column = definition.substring(0, definition.indexOf(' '));
-        recreatedNames.add(column);
+        recreatedNames.add(burstColumn);
         return List.of(
-                "ALTER TABLE %s ADD %s".formatted(table, definition),
-                "SELECT pg_sleep(0.1); " + changes,
-                "ALTER TABLE %1$s DROP %2$s; ALTER TABLE %1$s ADD %3$s; UPDATE %1$s SET %2$s = day; ALTER TABLE %1$s ADD %4$s"
-                        .formatted(table, column, definition, defineColumn("text")));
+                changes,
+                "ALTER TABLE %1$s DROP %2$s; ALTER TABLE %1$s ADD %2$s integer; UPDATE %1$s SET %2$s = day; ALTER TABLE %1$s ADD %3$s"
+                        .formatted(table, burstColumn, defineColumn("text")));
     }
 
     /** Returns DDL that removes rows or values, and that this generator does not record. */

@@ -153,6 +153,8 @@ class RandomMigrationTest {
         runOnSequences(false, (sequence, shards, _) -> sequence.finishMigrations(shards));
         runOnSequences(true, RandomMigrationTest::checkAfterLoads);
         try (Standby standby = new Standby(servers.getFirst(), "shard_0")) {
+            runOnSequences(false, (sequence, shards, _) -> sequence.addBurstColumn(shards));
+            runOnSequences(true, RandomMigrationTest::checkAfterLoads);
             standby.setSynchronous(true);
             runOnSequences(false, (sequence, shards, _) -> sequence.runBurst(shards));
             standby.setSynchronous(false);

@@ -8,11 +8,19 @@ import java.util.stream.Stream;
  * A snapshot of a source, and a checksum of the versions of its catalog rows. VACUUM and ANALYZE look like DDL in the stream,
  * but keep those versions, so this tells them apart in one round trip. Temporary objects do not count.
  *
+ * @param settingsVersion changes when the server reads its configuration
  * @param startMicros the source's time before the snapshot
  * @param endMicros the source's time after the snapshot
  * @param lsn a WAL position after the snapshot, or 0 on a standby
  */
-public record CatalogVersion(XidSnapshot snapshot, String checksum, long startMicros, long endMicros, long lsn) {
+public record CatalogVersion(
+        XidSnapshot snapshot,
+        String snapshotText,
+        String checksum,
+        String settingsVersion,
+        long startMicros,
+        long endMicros,
+        long lsn) {
     private static final String TEMPORARY_TABLES = "(SELECT oid FROM temporary_tables)";
     private static final String TEMPORARY_SCHEMAS = "(SELECT oid FROM temporary_schemas)";
 
@@ -38,19 +46,39 @@ public record CatalogVersion(XidSnapshot snapshot, String checksum, long startMi
                     SELECT pg_current_snapshot(), (extract(epoch FROM now()) * 1000000)::int8,
                            (extract(epoch FROM clock_timestamp()) * 1000000)::int8,
                            CASE WHEN pg_is_in_recovery() THEN '0/0' ELSE pg_current_wal_insert_lsn() END,
-                           concat_ws(' ', pg_conf_load_time(), (SELECT sum(hashtext(oid || rolname::text)) FROM pg_roles),
-                    """, ")"));
+                           pg_conf_load_time(),
+                           CASE WHEN pg_current_snapshot()::text = ? THEN ? ELSE
+                               concat_ws(' ', (SELECT sum(hashtext(oid || rolname::text)) FROM pg_roles),
+                    """, ") END"));
 
     public static CatalogVersion read(SourceConnection connection) throws SQLException {
+        return read(connection, "", "");
+    }
+
+    /** Returns the current version. The server reads no catalog row if no transaction has ended since this one. */
+    CatalogVersion readNext(SourceConnection connection) throws SQLException {
+        return read(connection, snapshotText, checksum);
+    }
+
+    boolean hasSameCatalog(CatalogVersion other) {
+        return checksum.equals(other.checksum) && settingsVersion.equals(other.settingsVersion);
+    }
+
+    private static CatalogVersion read(SourceConnection connection, String knownSnapshot, String knownChecksum)
+            throws SQLException {
         return connection
                 .queryRows(
                         QUERY,
                         row -> new CatalogVersion(
                                 XidSnapshot.parse(row.getString(1)),
+                                row.getString(1),
+                                row.getString(6),
                                 row.getString(5),
                                 row.getLong(2),
                                 row.getLong(3),
-                                ReplicationSlot.parseLsn(row.getString(4))))
+                                ReplicationSlot.parseLsn(row.getString(4))),
+                        knownSnapshot,
+                        knownChecksum)
                 .getFirst();
     }
 

@@ -140,7 +140,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                         SELECT 'name of object ' || oid || ':' || name FROM (
                             SELECT 'class', oid, oid::regclass::text FROM pg_class WHERE relpersistence <> 't' AND relkind <> 't'
                             UNION ALL SELECT 'proc', oid, oid::regprocedure::text FROM pg_proc
-                            UNION ALL SELECT 'type', oid, oid::regtype::text FROM pg_type
+                            UNION ALL SELECT 'type', oid, oid::regtype::text FROM pg_type WHERE NOT pg_is_other_temp_schema(typnamespace)
                             UNION ALL SELECT 'namespace', oid, nspname::text FROM pg_namespace
                             UNION ALL SELECT 'role', oid, rolname::text FROM pg_roles
                             UNION ALL SELECT 'config', oid, oid::regconfig::text FROM pg_ts_config) named(kind, oid, name)
@@ -211,8 +211,8 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
         if (previous == null) {
             return read(connection, name);
         }
-        CatalogVersion version = CatalogVersion.read(connection);
-        if (!version.checksum().equals(previous.version.checksum())) {
+        CatalogVersion version = previous.version.readNext(connection);
+        if (!version.hasSameCatalog(previous.version)) {
             Publication current = read(connection, name);
             if (!current.hasSameTables(previous)) {
                 return current;
