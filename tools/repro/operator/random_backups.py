@@ -137,6 +137,10 @@ def main() -> tuple[bool, str]:
         for source in sources:
             source.insert_rows(5000)
             source.start_stream(10, 0.02)
+        # These log only the DDL.
+        finished = cluster.create_source("finished")
+        finished.insert_rows(5000)
+        cluster.execute_sql(1, "ALTER SOURCE finished FINISH", "CREATE SOURCE empty", "ALTER SOURCE empty FINISH")
         history, delays, restores = BackupHistory(cluster), random.Random(OPTIONS.seed), []
         ddl_thread = start_thread(history.run_ddl)
         for round_index in range(2):
