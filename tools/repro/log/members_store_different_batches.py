@@ -1,0 +1,86 @@
+#!/usr/bin/env python3
+"""A19: members that receive different bytes for one batch must not answer differently.
+
+A proxy in front of node 2's ingest port changes one letter of a text value, as a faulty sender or network would. Both
+serving replicas are then read in turn at the same snapshot. --control forwards the bytes unchanged.
+"""
+
+import signal
+import socket
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
+
+from cluster import Ingest, encode_heartbeat, encode_transaction, get_micros, require, run_main, wait_until
+from fault_cluster import INGEST_OFFSET, create_fault_cluster, create_insert, start_thread
+
+SENT_TEXT, CHANGED_TEXT = "parcel-kxqz-1", "parcel-kxqy-1"
+PROXY_HOST = "127.0.0.2"
+QUERY = "SELECT content, count(*) FROM note WHERE id > 20 GROUP BY 1 ORDER BY 1"
+
+
+class ChangingProxy:
+    """Forwards PROXY_HOST:port to 127.0.0.1:port, and replaces SENT_TEXT with replacement."""
+
+    def __init__(self, port: int, replacement: str) -> None:
+        self.port, self.replacement, self.match_count = port, replacement.encode(), 0
+        self.listener = socket.create_server((PROXY_HOST, port))
+        start_thread(self.accept_connections)
+
+    def accept_connections(self) -> None:
+        while True:
+            client, _ = self.listener.accept()
+            try:
+                server = socket.create_connection(("127.0.0.1", self.port))
+            except OSError:
+                client.close()
+                continue
+            start_thread(self.copy_bytes, client, server)
+            start_thread(self.copy_bytes, server, client)
+
+    def copy_bytes(self, reader: socket.socket, writer: socket.socket) -> None:
+        with suppress(OSError):
+            writer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := reader.recv(1 << 18):
+                self.match_count += data.count(SENT_TEXT.encode())
+                writer.sendall(data.replace(SENT_TEXT.encode(), self.replacement))
+        with suppress(OSError):
+            writer.shutdown(socket.SHUT_RDWR)
+        reader.close()
+
+
+def main() -> tuple[bool, str]:
+    with create_fault_cluster() as cluster:
+        cluster.memory = "1g"
+        cluster.enable_peer_proxies(3)
+        proxy = ChangingProxy(cluster.get_port(2, INGEST_OFFSET), SENT_TEXT if "--control" in sys.argv else CHANGED_TEXT)
+        cluster.start_nodes(1, 3)
+        cluster.extra_config = [f'advertised_host = "{PROXY_HOST}"']
+        cluster.start_nodes(2)
+        cluster.wait_until_ready(1, 2, 3)
+        cluster.execute_sql(1, "CREATE TABLE note (id bigint PRIMARY KEY, content text)", "CREATE SOURCE shard_1")
+        cluster.wait_until_ready(1, 2, 3)
+        require(cluster.get_node_ids(1, "shard_1", "log_node_ids")[:2] == [1, 2], "nodes 1 and 2 do not serve shard_1")
+        ingest = Ingest(f"127.0.0.1:{cluster.get_port(1, INGEST_OFFSET)}", "shard_1")
+        cluster.ingests.append(ingest)
+        # The first transactions give the sender time to connect to all members.
+        for sequence in range(1, 31):
+            timestamp = get_micros()
+            row = create_insert("note", id=sequence, content=SENT_TEXT if sequence > 20 else "")
+            ingest.send(encode_transaction(sequence, timestamp, [row]) + encode_heartbeat(timestamp))
+            wait_until(lambda: ingest.saved_sequence == sequence, f"sequence={sequence} is saved")
+            time.sleep(0.1)
+        require(proxy.match_count > 0, "the proxy saw no batch with SENT_TEXT")
+        answers = []
+        for node_id, paused_id in (1, 2), (2, 1):
+            cluster.processes[paused_id].send_signal(signal.SIGSTOP)
+            answers.append(cluster.query_at(node_id, timestamp, QUERY).rows)
+            cluster.processes[paused_id].send_signal(signal.SIGCONT)
+            cluster.wait_until_ready(1, 2, 3)
+        return answers[0] == answers[1], f"node 1 answered {answers[0]}, and node 2 {answers[1]}"
+
+
+run_main("members_store_different_batches", main)
