@@ -63,7 +63,8 @@ class PrivilegeTest extends ServerTestBase {
         client.queryRows("""
                 CREATE VIEW north AS SELECT note, note::int AS amount FROM (VALUES ('north', '1'), ('south', 'confidential')) t (region, note)
                 WHERE lower(trim(region)) ~ '^north'; GRANT SELECT ON north TO analyst""");
-        for (String condition : List.of("note::int = 1", "amount = 1", "note::regclass = 1", "note::int IN (SELECT generate_series(1, 2))")) {
+        for (String condition : List.of(
+                "note::int = 1", "amount = 1", "note::regclass = 1", "note::int IN (SELECT generate_series(1, 2))")) {
             assertThat(analyst.queryRows("SELECT note FROM north WHERE " + condition))
                     .containsExactly("1");
         }
