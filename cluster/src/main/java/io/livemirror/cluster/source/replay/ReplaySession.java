@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
 public final class ReplaySession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplaySession.class);
     private static final long TICK_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
+
+    /** On saturated cores, replay at a low priority can be slower than the sender, and would never catch up. */
+    private static final long LOW_PRIORITY_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(20);
     /** A store that has had no memory for this long cannot spill, as on a full disk. */
     private static final long STALL_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(5);
 
@@ -72,6 +75,7 @@ public final class ReplaySession {
     private SourceState appliedState;
     private boolean applying;
     private long nextTickMicros;
+    private long lastLiveMicros;
     private long progressMicros;
 
     /** The index of the entry that makes this store the uploader, or 0 until {@code uploadControl} has logged it. */
@@ -94,6 +98,7 @@ public final class ReplaySession {
         this.tail = tail;
         log = group.getLog();
         clock = environment.clock();
+        lastLiveMicros = clock.getMicros();
         reader = group.createReader();
         entryShare = environment.entryWindow().createShare(group::markChanged);
         assembler = new BatchAssembler(
@@ -141,9 +146,13 @@ public final class ReplaySession {
         schedule.setBackupWait(waitMicros);
     }
 
-    /** Replay starts at a low priority. While {@code isLive}, because queries or a sender wait for it, it has a normal one. */
+    /**
+     * Replay starts at a low priority. It has a normal one while {@code isLive}, because queries or a sender wait for it, and
+     * after {@link #LOW_PRIORITY_TIMEOUT_MICROS} of catching up.
+     */
     public void setLive(boolean isLive) {
-        replayer.setLive(isLive);
+        lastLiveMicros = isLive ? clock.getMicros() : lastLiveMicros;
+        replayer.setLive(isLive || clock.getMicros() - lastLiveMicros > LOW_PRIORITY_TIMEOUT_MICROS);
     }
 
     /** Returns the store once it holds everything that was saved before its restore began, or else null. */

@@ -20,6 +20,7 @@ final class SimulatedNode implements Clock {
     long wallOffsetMicros;
     long maximumWriteNanos = HEALTHY_LATENCY_NANOS;
     long maximumReplayNanos = HEALTHY_LATENCY_NANOS;
+    long maximumLowPriorityDelayNanos;
     /** The size of the live log above which the disk counts as full. */
     long maxLogBytes = Long.MAX_VALUE;
 

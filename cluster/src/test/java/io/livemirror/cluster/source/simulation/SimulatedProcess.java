@@ -90,7 +90,7 @@ final class SimulatedProcess {
                 catalogs,
                 new TrackingEngine(),
                 createExecutor(() -> node.maximumReplayNanos),
-                createExecutor(() -> node.maximumReplayNanos),
+                createExecutor(() -> node.maximumReplayNanos + node.maximumLowPriorityDelayNanos),
                 backgroundExecutor);
         balancer = new Balancer(catalogs, transport, () -> LoadReport.collect(sourceNode), this::submitLogTask);
         scheduleEviction();

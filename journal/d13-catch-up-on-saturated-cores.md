@@ -1,0 +1,19 @@
+# D13: a restarted node on saturated cores stayed unready
+
+**Found by** an independent check of the promises ([finding 13](independent-check.md)).
+
+**How it showed.** The node's catch-up threads had 1.3 s of CPU time in 43 s, and its sources had no fault tolerance meanwhile.
+
+**Cause.** A replica replayed at nice 10 until it had caught up, which it never does if a tenth of a core is slower than the sender.
+
+**Fix.** After 20 s of catching up, replay continues at the normal priority. The restore of a checkpoint keeps the low one, because its
+work is bounded.
+
+**Rejected.** Always using the normal priority brings back the lag during ordinary rejoins ([rejoin.md](rejoin.md)), whose catch-up took 8 s.
+
+**Test.** `CatchUpPriorityTest`.
+
+**Cost.** A catch-up of over 20 s competes with the node's other sources, and can raise their lag.
+
+**Still open in D13.** A corrupt data file without a good copy stops its source's sender once the retained log is full. Replay
+cannot apply that table's changes, so a fix must store them in the object store, and replay them from there after a repair.
