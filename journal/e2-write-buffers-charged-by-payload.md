@@ -15,11 +15,14 @@ heap, and was charged nothing.
 - Sealing a buffer frees the arrays that only further rows would use.
 - A replay step ends after 2 MiB of allocation as well as of values, so replay can pause inside a batch that touches many tables.
 - A store without buffers used to go on at any pressure, so each source could add a step. At 125% of the limit all stores pause.
+- The node still ran out of heap in the second script. A histogram showed 500,000 column vectors: a batch with one row in each of 300 tables
+  of 200 columns declares 480 KB and decodes to 8 MB, and each paused source held one. Validation and replay now decode 2,048 columns at
+  a time (`TableSequence`). The rest was the files' footers; see [E9](e9-unbudgeted-file-metadata.md).
 - A shortage of heap no longer makes index runs smaller, which frees none.
 
 **Rejected.** Smaller first arrays: kernels need 64 spare elements, so that saves under half and bounds nothing.
 
-**Test.** `ManyTablesMemoryTest`.
+**Tests.** `ManyTablesMemoryTest` and `TableSequenceTest`.
 
 **Cost.** An append sums its columns' array lengths. Writes to more columns than fit the heap's share wait for flushes, which write one small
 file per table.
