@@ -54,11 +54,9 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     private DirectoryObjectStore(Path root, boolean restrictsAccess) throws IOException {
 
-        Path absoluteRoot = root.toAbsolutePath().normalize();
-        createDirectories(absoluteRoot.resolve(UPLOAD_DIRECTORY_NAME));
-        // A listing does not follow a symbolic link.
-        this.root = absoluteRoot.toRealPath();
+        this.root = root.toAbsolutePath().normalize();
         this.uploadDirectory = this.root.resolve(UPLOAD_DIRECTORY_NAME);
+        createDirectories(uploadDirectory);
         if (restrictsAccess) {
             PrivateFiles.restrictAccess(this.root);
         }
@@ -129,11 +127,14 @@ public final class DirectoryObjectStore implements ObjectStore {
         int lastSlash = prefix.lastIndexOf('/');
         Path directory = lastSlash < 0 ? root : resolveKey(prefix.substring(0, lastSlash));
         List<String> keys = new ArrayList<>();
-        Files.walkFileTree(directory, new SimpleFileVisitor<>() {
+        // The root can be a symbolic link, which a walk does not follow.
+        Path start = directory.equals(root) ? root.toRealPath() : directory;
+        Files.walkFileTree(start, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                String key = root.relativize(file).toString();
-                if (key.startsWith(prefix) && !file.startsWith(uploadDirectory)) {
+                Path path = directory.resolve(start.relativize(file));
+                String key = root.relativize(path).toString();
+                if (key.startsWith(prefix) && !path.startsWith(uploadDirectory)) {
                     keys.add(key);
                 }
                 return FileVisitResult.CONTINUE;
