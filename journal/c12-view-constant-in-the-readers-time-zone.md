@@ -9,8 +9,10 @@
 **Fix.** The view's binding has the creator's time zone and transaction timestamp, with which `ViewExpansion` evaluates such casts, including those of
 `'now'` and `'today'`. A cast from text still runs at each use, as in PostgreSQL.
 
-**Rejected.** Assuming UTC for earlier views would change their answers; their zone is not known, so they behave as before until they are replaced. A `regclass`
-constant is still resolved at each use.
+**Rejected.** Assuming UTC for earlier views would change their answers; their zone is not known, so they behave as before until they are replaced.
+
+An independent check then showed that a `regclass` constant followed the reader's search path
+(`tools/repro/definitions/view_regclass_follows_search_path.py`). It is now a reference in the binding, like a name in `FROM`.
 
 **Test.** `ViewMeaningTest.timeConstantsKeepTheirValues`.
 

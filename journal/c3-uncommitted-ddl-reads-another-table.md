@@ -8,7 +8,7 @@
 the catalog of its first DDL statement, whatever its isolation level.
 
 **Fix.** Each query repeats the pending statements on the committed catalog that it reads: the newest, or the snapshot's. Ids then cannot
-collide. If the statements conflict with that catalog, a query on a table or view fails with `40001`. A script that commits its DDL early also takes a
+collide. If the statements conflict with that catalog, a query fails with `40001` unless the tables and views that it reads are the same in both. (At first every such query failed, which an independent check found.) A script that commits its DDL early also takes a
 new snapshot.
 
 **Rejected.** Comparing whole definitions leaves the stale views and reference sources.

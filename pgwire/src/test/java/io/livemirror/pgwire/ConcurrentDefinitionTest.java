@@ -135,6 +135,16 @@ class ConcurrentDefinitionTest extends ServerTestBase {
     }
 
     @Test
+    void changeOnANewerTableLeavesTheOthersReadable() throws IOException {
+        client.queryRows("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE parcel");
+        other.queryRows("CREATE TABLE invoice (id int PRIMARY KEY)");
+        client.queryRows("CREATE VIEW report AS TABLE invoice");
+
+        assertThat(client.queryRows("TABLE parcel")).isEmpty();
+        assertThat(client.queryError("TABLE report")).startsWith("40001");
+    }
+
+    @Test
     void snapshotTimestampAlsoFixesTheDefinitions() throws IOException {
         client.queryRows("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT snapshot_timestamp()");
         other.queryRows("ALTER TABLE parcel DROP COLUMN cost");

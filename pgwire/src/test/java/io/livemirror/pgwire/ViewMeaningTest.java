@@ -156,6 +156,18 @@ class ViewMeaningTest extends ServerTestBase {
         assertThat(client.queryError("TABLE broken")).startsWith("55000");
     }
 
+    @Test
+    void regclassConstantKeepsItsRelation() throws IOException {
+        raiseFeatureLevel();
+        client.queryRows("""
+                CREATE SCHEMA archive; CREATE TABLE archive.parcel (archive_id int PRIMARY KEY);
+                CREATE VIEW report AS SELECT attname, '1259'::regclass FROM pg_attribute WHERE attrelid = 'parcel'::regclass AND attnum = 1""");
+        alterParcel(table -> table.renameTable("Box"));
+
+        assertThat(client.queryRows("SET search_path = archive; TABLE public.report"))
+                .containsExactly("id|pg_class");
+    }
+
     private List<String> explainView() throws IOException {
         return client.queryRows("EXPLAIN TABLE report");
     }

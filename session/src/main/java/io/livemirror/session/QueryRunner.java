@@ -13,6 +13,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.relation.CatalogLookup;
+import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.security.Privileges;
 import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Settings;
@@ -179,8 +180,7 @@ final class QueryRunner {
                 state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources(),
                 state.settings.getValue(Settings.EXCHANGE_MIN_ROWS));
         Privileges.requireSelect(state.getCurrentRole(), catalog, query.reads());
-        if (conflict != null
-                && !query.reads().stream().allMatch(read -> read.relation() instanceof Relation.VirtualTable)) {
+        if (conflict != null && !readsSameRelations(query, catalog, committed)) {
             throw new LivemirrorException(
                     SqlState.SERIALIZATION_FAILURE,
                     "the transaction's DDL conflicts with the definitions that the query reads: "
@@ -198,6 +198,15 @@ final class QueryRunner {
                         .tryConfirmCatalog(CATALOG_TIMEOUT)
                         .version()
                 > catalog.version();
+    }
+
+    private boolean readsSameRelations(PlannedQuery query, Catalog first, Catalog second) {
+        SearchPath searchPath = state.getSearchPath();
+        return query.reads().stream()
+                .map(RelationRead::relation)
+                .allMatch(relation -> Objects.equals(
+                        searchPath.findRelation(first, relation.schemaName(), relation.name()),
+                        searchPath.findRelation(second, relation.schemaName(), relation.name())));
     }
 
     private Plan planStatement(PreparedStatement statement) {

@@ -9,7 +9,9 @@ import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.NamedType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.binder.ViewExpansion;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.pgcatalog.PgCatalog;
 import io.livemirror.sql.planner.CachingQueryPlanner;
@@ -91,6 +93,12 @@ public final class CatalogLookup implements RelationLookup {
         Map<WrittenName, Relation> relations = new LinkedHashMap<>();
         PlannedQuery query = planAndRecord(
                 catalog, (schemaName, name) -> searchPath.findRelation(catalog, schemaName, name), select, relations);
+        CatalogLookup lookup = new CatalogLookup(catalog, searchPath, _ -> NO_STATISTICS);
+        for (QualifiedName name : ViewExpansion.listRelationConstants(select.query(), lookup)) {
+            relations.computeIfAbsent(
+                    new WrittenName(name.schemaName(), name.name()),
+                    _ -> lookup.findRelation(name.schemaName(), name.name()));
+        }
         List<Integer> relationIds = relations.entrySet().stream()
                 .sorted(Comparator.comparing(entry -> entry.getKey().schemaName != null))
                 .map(entry -> SearchPath.getRelationId(catalog, entry.getValue()))

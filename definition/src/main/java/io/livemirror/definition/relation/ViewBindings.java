@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Records what the text of a view means, and follows that through later versions of the catalog. */
 public final class ViewBindings {
@@ -105,6 +106,9 @@ public final class ViewBindings {
                 if (INVALID_TEXT_STATES.contains(exception.getSqlState())) {
                     editor.putView(view.withBinding(new ViewBinding(null, 0, List.of())));
                 }
+            } catch (RuntimeException exception) {
+                // A defect of the planner must not keep the node from starting.
+                LoggerFactory.getLogger(ViewBindings.class).warn("Cannot bind view {}", view.name(), exception);
             }
         }
     }

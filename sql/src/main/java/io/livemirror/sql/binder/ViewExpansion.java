@@ -7,22 +7,29 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Literals;
+import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
 import io.livemirror.sql.logical.OperatorRewriter;
 import io.livemirror.sql.parser.SqlParser;
+import io.livemirror.sql.pgcatalog.Identifiers;
 import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationLookup;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -133,13 +140,23 @@ public final class ViewExpansion {
         return query.withPlan(query.plan().rewriteExpressions(this::restoreMeaning));
     }
 
-    /** Evaluates the date and time constants as of the view's creation, and fails for an operand whose type has changed. */
+    /** Resolves the regclass, date and time constants as of the view's creation, and fails for an operand whose type has changed. */
     private Expression restoreMeaning(Expression expression) {
         ViewBinding binding = Objects.requireNonNull(view.binding());
         return Expressions.rewriteBottomUp(expression, node -> {
             String problem = node instanceof Expression.ColumnReference ? retypedColumns.get(node) : null;
             if (problem != null) {
                 throw createOutdatedError(problem);
+            }
+            QualifiedName name = findRelationConstant(node);
+            Relation relation = name == null || findReference(name) == null
+                    ? null
+                    : context.getLookup().findRelation(name.schemaName(), name.name());
+            if (relation != null) {
+                return Coercions.castExplicitly(
+                        Literal.ofUnknown(PostgresNames.quoteIdentifier(relation.schemaName()) + "."
+                                + PostgresNames.quoteIdentifier(relation.name())),
+                        node.type());
             }
             return binding.timeZoneId() != null
                             && node instanceof Expression.Cast cast
@@ -150,6 +167,33 @@ public final class ViewExpansion {
                             cast, new CreationContext(ZoneId.of(binding.timeZoneId()), binding.createdMicros()))
                     : node;
         });
+    }
+
+    /** Returns the names in the regclass constants of {@code query}. */
+    public static List<QualifiedName> listRelationConstants(Query query, RelationLookup lookup) {
+        List<QualifiedName> names = new ArrayList<>();
+        for (Expression expression : StatementBinder.bindStatement(query, List.of(), lookup)
+                .query()
+                .plan()
+                .listExpressions()) {
+            Expressions.visitNodes(
+                    expression,
+                    node -> Optional.ofNullable(findRelationConstant(node)).ifPresent(names::add));
+        }
+        return names;
+    }
+
+    private static @Nullable QualifiedName findRelationConstant(Expression node) {
+        if (node instanceof Expression.Cast cast
+                && cast.type().kind() == TypeKind.REGCLASS
+                && cast.operand() instanceof Literal literal
+                && literal.type().kind() == TypeKind.UNKNOWN
+                && Literals.toObject(literal) instanceof String text
+                && !text.matches("\\d+|-")) {
+            List<String> parts = Identifiers.parseName(text, true);
+            return new QualifiedName(parts.size() > 1 ? parts.get(parts.size() - 2) : null, parts.getLast(), 0);
+        }
+        return null;
     }
 
     /** Returns whether the types differ only in their range, so that equal values give equal results. */

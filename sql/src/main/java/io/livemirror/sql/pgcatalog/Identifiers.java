@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses names that are given as text values. */
-final class Identifiers {
+public final class Identifiers {
     private static final Pattern PART =
             Pattern.compile("\\G\\s*+(?:\"((?:[^\"]++|\"\")++)\"|([a-zA-Z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*+(\\.?)");
     private static final Pattern UPPER_CASE_LETTER = Pattern.compile("[A-Z]");
@@ -16,7 +16,7 @@ final class Identifiers {
     private Identifiers() {}
 
     /** Splits a qualified name, as {@code parse_ident} does. Unless {@code isStrict}, other text may follow it. */
-    static List<String> parseName(String text, boolean isStrict) {
+    public static List<String> parseName(String text, boolean isStrict) {
         List<String> parts = new ArrayList<>();
         Matcher matcher = PART.matcher(text);
         while (matcher.find()) {

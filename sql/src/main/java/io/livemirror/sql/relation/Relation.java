@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A table or view that a FROM clause can name. */
 public sealed interface Relation {
+    String schemaName();
+
+    String name();
+
     record Column(String name, DataType type) {}
 
     /**
@@ -20,7 +24,17 @@ public sealed interface Relation {
     record MirroredTable(
             TableSchema schema,
             List<Integer> shardKeyColumnIds,
-            @Nullable String referenceSourceName) implements Relation {}
+            @Nullable String referenceSourceName) implements Relation {
+        @Override
+        public String schemaName() {
+            return schema.schemaName();
+        }
+
+        @Override
+        public String name() {
+            return schema.name();
+        }
+    }
 
     /**
      * A view, which the planner expands.
