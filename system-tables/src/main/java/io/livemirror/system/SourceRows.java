@@ -1,12 +1,16 @@
 package io.livemirror.system;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.connector.ConnectorStatus;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.sql.pgcatalog.VirtualRow;
 import io.livemirror.storage.TableState;
 import io.livemirror.storage.TableStatistics;
@@ -87,15 +91,35 @@ final class SourceRows {
             Map<Integer, TableStatistics> statisticsByTableId = new HashMap<>();
             replica.tables().forEach(statistics -> statisticsByTableId.put(statistics.tableId(), statistics));
             for (TableDefinition table : catalog.tables().values()) {
-                rows.add(describeStatistics(
-                                statisticsByTableId.get(table.schema().id()))
-                        .setValue("table_name", table.schema().name())
+                VirtualRow row = describeStatistics(
+                        statisticsByTableId.get(table.schema().id()));
+                describeBinding(row, table.schema(), source);
+                rows.add(row.setValue("table_name", table.schema().name())
                         .setValue("schema_name", table.schema().schemaName())
                         .setValue("source_name", source.name())
                         .setValue("node_id", replica.nodeId()));
             }
         }
         return rows;
+    }
+
+    private void describeBinding(VirtualRow row, TableSchema table, SourceDefinition source) {
+        TableBinding binding = catalog.bindings().getOrigin(table.id()).findBinding(source.id());
+        if (binding == null || source.origin() == null || !binding.published()) {
+            return;
+        }
+        List<String> publishedNames = new ArrayList<>();
+        List<String> mirroredNames = new ArrayList<>();
+        for (ColumnSchema column : HiddenColumns.removeFrom(table).columns()) {
+            TableBinding.Column published = binding.findColumn(column.id());
+            if (published != null) {
+                publishedNames.add(published.name());
+                mirroredNames.add(column.name());
+            }
+        }
+        row.setValue("published_name", binding.name())
+                .setValue("published_column_names", publishedNames)
+                .setValue("mirrored_column_names", mirroredNames);
     }
 
     private VirtualRow describeSource(SourceDefinition source, SourceStatus status, RoleDefinition role) {

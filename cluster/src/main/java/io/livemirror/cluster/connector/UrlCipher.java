@@ -97,7 +97,10 @@ public final class UrlCipher {
                     // The next secret may match.
                 }
             }
-            throw createUnreadable("security_directory lacks the secret.key that encrypted it");
+            throw createUnreadable("object " + getSaltKey(storedUrl) + " is damaged"
+                    + (salt.length == KEY_BYTES
+                            ? ", or security_directory lacks the secret.key that encrypted it"
+                            : ""));
         } catch (NoSuchFileException exception) {
             throw createUnreadable(exception.getFile() + " is missing");
         } catch (IOException | GeneralSecurityException exception) {

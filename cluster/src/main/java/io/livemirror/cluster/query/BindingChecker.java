@@ -73,7 +73,11 @@ final class BindingChecker {
                     ? null
                     : problems.computeIfAbsent(binding, _ -> findProblem(binding, columnIds))
                             .orElse(null);
-            if (problem == null && binding != null && source.origin() != null && !source.finished()) {
+            if (problem == null
+                    && binding != null
+                    && !binding.columns().isEmpty()
+                    && source.origin() != null
+                    && !source.finished()) {
                 problem = findMissingColumn(binding, defaultedColumnIds);
             }
             if (origin.awaitedSourceIds().contains(source.id())) {

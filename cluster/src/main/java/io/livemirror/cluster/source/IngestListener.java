@@ -5,6 +5,11 @@ import io.livemirror.core.error.LivemirrorException;
 /** Receives the results of one {@link IngestStream}. Calls come in order from the log thread and must not block. */
 public interface IngestListener {
 
+    /** Returns whether the sender cannot reach its database from this node. The leadership then moves to another serving member. */
+    default boolean isCutOff() {
+        return false;
+    }
+
     /** Precedes {@link #onOpened} with the position that was saved with {@code savedSequence}. */
     default void onResumePosition(SenderPosition position) {}
 

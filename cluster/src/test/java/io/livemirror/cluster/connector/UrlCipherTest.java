@@ -9,6 +9,7 @@ import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,11 @@ class UrlCipherTest {
         String storedUrl = cipher.encryptUrl(URL);
         assertThat(cipher.decryptUrl(storedUrl)).isEqualTo(URL);
         assertThatThrownBy(() -> createCipher("second").decryptUrl(storedUrl)).hasMessageContaining("secret.key");
+        String saltKey = objects.list("secrets/").getFirst();
+        for (int byteCount : new int[] {32, 5}) {
+            objects.put(saltKey, MemorySegment.ofArray(new byte[byteCount]));
+            assertThatThrownBy(() -> cipher.decryptUrl(storedUrl)).hasMessageContaining(saltKey + " is damaged");
+        }
         cipher.eraseUrl(storedUrl);
         assertThatThrownBy(() -> cipher.decryptUrl(storedUrl)).hasMessageContaining("is missing");
     }

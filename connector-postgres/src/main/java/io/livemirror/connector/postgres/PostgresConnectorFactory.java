@@ -11,8 +11,11 @@ import io.livemirror.connector.postgres.source.SessionConnections;
 import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.definition.ddl.SourceStatements;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -45,9 +48,21 @@ public final class PostgresConnectorFactory implements ConnectorFactory {
         String publicationName = options.get(PostgresSourceOptions.PUBLICATION);
         SourceChecker.Report report = SourceChecker.checkServer(
                 new SourceServer(url), publicationName == null ? List.of() : List.of(publicationName));
+        List<String> problems = new ArrayList<>(report.problems());
+        for (PublishedTable table : report.tables()) {
+            try {
+                if (table.keyProblem() == null) {
+                    SourceStatements.definePublishedTable(1, table.createSchema());
+                }
+            } catch (LivemirrorException exception) {
+                problems.add(
+                        "table %s cannot be created in the mirror: %s; change it, or leave it out of the publication"
+                                .formatted(table.formatName(), exception.getMessage()));
+            }
+        }
         return new CheckReport(
                 report.tables().size(),
-                report.problems(),
+                problems,
                 Stream.concat(report.warnings().stream(), report.referenceTableWarnings().stream())
                         .toList());
     }
@@ -64,13 +79,19 @@ public final class PostgresConnectorFactory implements ConnectorFactory {
             tables = Publication.read(source, publicationName).tables();
         }
         for (PublishedTable table : tables) {
+            String verdict;
             try (SourceConnection source = connections.connect(SourceServer.Purpose.BULK);
                     LockWatchdog _ = LockWatchdog.start(connections, source, COMPARISON_LOCK_KEY)) {
                 SourceComparer.Result result =
                         new SourceComparer(source, new SourceConnection(mirror), sourceName).compareTable(table);
-                results.accept(table.schemaName() + "." + table.name() + ": " + formatResult(result));
-                isEqual &= result.differentBucketCount() == 0;
+                verdict = result == null ? "not mirrored" : formatResult(result);
+                isEqual &= result == null || result.differentBucketCount() == 0;
+            } catch (SQLException exception) {
+                new SourceConnection(mirror).execute("ROLLBACK");
+                verdict = "not compared: " + exception.getMessage();
+                isEqual = false;
             }
+            results.accept(table.schemaName() + "." + table.name() + ": " + verdict);
         }
         return isEqual;
     }

@@ -67,10 +67,14 @@ final class PostgresFollower implements SourceFollower {
 
     private void runSessions(ConnectorContext context) {
         Duration delay = MIN_RETRY_DELAY;
+        ServerProbe probe = new ServerProbe(context.getServer(), () -> isStopped);
         try {
             for (SourceSession current = new SourceSession(context); setSession(current); ) {
                 long startNanos = System.nanoTime();
-                String failure = current.runSession();
+                String failure = current.runSession(probe::isCutOff);
+                if (failure != null) {
+                    probe.startProbing();
+                }
                 if (failure != null && (current.hasProgressed() || !failure.equals(error))) {
                     LOGGER.warn(
                             "Source {} stopped following PostgreSQL and will retry; system.sources has the cause",

@@ -2,6 +2,7 @@ package io.livemirror.connector.postgres;
 
 import static io.livemirror.connector.postgres.source.SourceConnection.quoteName;
 
+import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 
 /**
@@ -30,37 +32,48 @@ public final class SourceComparer {
     public record Result(
             long sourceRowCount, long mirrorRowCount, int differentBucketCount, List<String> skippedColumnNames) {}
 
+    /** A mirrored table, with the names of its columns by their names on the source. */
+    private record Target(String name, Map<String, String> columnNames) {}
+
     private record Digest(long rowCount, long[] bucketSums) {}
 
     private final SourceConnection source;
     private final SourceConnection mirror;
+    private final String sourceName;
 
     public SourceComparer(SourceConnection source, SourceConnection mirror, String sourceName) throws SQLException {
         this.source = source;
         this.mirror = mirror;
+        this.sourceName = sourceName;
         mirror.execute("SET TimeZone = 'UTC'; SET max_staleness = off; SET excluded_sources = ''");
         mirror.queryText(
                 "SELECT set_config('snapshot_sources', ?, false), set_config('reference_sources', 'off', false)",
                 sourceName);
     }
 
-    public Result compareTable(PublishedTable table) throws SQLException {
+    /** Returns null if the mirror leaves the table out. It can have other names for the table and its columns. */
+    public @Nullable Result compareTable(PublishedTable table) throws SQLException {
+        Target target = findTarget(table);
+        if (target == null) {
+            return null;
+        }
         Map<String, String> mirrorTypes = new HashMap<>();
         mirror.queryRows(
                 "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = ?::regclass",
                 row -> String.valueOf(mirrorTypes.put(row.getString(1), row.getString(2))),
-                table.formatName());
+                target.name);
         List<String> sourceItems = new ArrayList<>();
         List<String> mirrorItems = new ArrayList<>();
         List<String> skippedNames = new ArrayList<>();
         Comparator<PublishedColumn> keyFirst =
                 Comparator.comparing(column -> !table.keyNames().contains(column.name()));
         for (PublishedColumn column : table.columns().stream().sorted(keyFirst).toList()) {
-            String type = mirrorTypes.get(column.name());
-            if (type == null) {
+            String mirrorName = target.columnNames.get(column.name());
+            String type = mirrorTypes.get(mirrorName);
+            if (mirrorName == null || type == null) {
                 skippedNames.add(column.name());
             } else {
-                mirrorItems.add(quoteName(column.name()));
+                mirrorItems.add(quoteName(mirrorName));
                 sourceItems.add(quoteName(column.name())
                         + (type.equals(column.type().formatName())
                                         || column.type().getStoredType().kind() == TypeKind.TEXT
@@ -70,7 +83,7 @@ public final class SourceComparer {
         }
         String sourceQuery =
                 "SELECT %s FROM (%s) published".formatted(String.join(", ", sourceItems), table.formatQuery(source));
-        String mirrorQuery = "SELECT %s FROM %s".formatted(String.join(", ", mirrorItems), table.formatName());
+        String mirrorQuery = "SELECT %s FROM %s".formatted(String.join(", ", mirrorItems), target.name);
         BitSet differentBuckets = new BitSet();
         differentBuckets.set(0, BUCKET_COUNT);
         for (int roundCount = 1; ; roundCount++) {
@@ -87,6 +100,36 @@ public final class SourceComparer {
                 return new Result(expected.rowCount, actual.rowCount, differentBuckets.cardinality(), skippedNames);
             }
         }
+    }
+
+    private @Nullable Target findTarget(PublishedTable table) throws SQLException {
+        // The names are complete once the mirror has passed the present.
+        mirror.execute("SET min_snapshot_timestamp = '%s'; SET statement_timeout = '1min'"
+                .formatted(source.queryText("SELECT clock_timestamp()::text")));
+        mirror.execute("SELECT snapshot_timestamp(); SET statement_timeout = 0");
+        List<Target> targets = mirror.queryRows(
+                "SELECT schema_name, table_name, published_column_names, mirrored_column_names FROM system.tables WHERE source_name = ? AND published_name = ?",
+                row -> {
+                    String[] publishedNames = (String[]) row.getArray(3).getArray();
+                    String[] mirroredNames = (String[]) row.getArray(4).getArray();
+                    Map<String, String> columnNames = new HashMap<>();
+                    for (int index = 0; index < publishedNames.length; index++) {
+                        columnNames.put(publishedNames[index], mirroredNames[index]);
+                    }
+                    return new Target(BindingRegistry.formatName(row.getString(1), row.getString(2)), columnNames);
+                },
+                sourceName,
+                table.formatName());
+        if (targets.isEmpty()
+                && !mirror.queryText(
+                                "SELECT count(*) FROM system.sources WHERE name = ? AND kind = 'postgres' AND error IS NULL",
+                                sourceName)
+                        .equals("1")) {
+            throw new SQLException(
+                    "the mirror does not have it from source \"%s\"; see that source's kind and error in system.sources"
+                            .formatted(sourceName));
+        }
+        return targets.isEmpty() ? null : targets.getFirst();
     }
 
     private void beginSnapshots(PublishedTable table, String mirrorQuery) throws SQLException {

@@ -135,9 +135,12 @@ public final class SourceStatements {
                         SqlState.DUPLICATE_OBJECT, "source", name, create.ifNotExists(), notices);
                 return;
             }
+            Catalog before = editor.getCatalog();
             publishedTables.forEach(table -> addPublishedTable(editor, table, staged, notices));
             warnings.forEach(notices);
             editor.createSource(name, staged, origin);
+            int sourceId = CatalogObjects.getSource(editor.getCatalog(), name).id();
+            publishedTables.forEach(table -> InitialBindings.recordNames(before, editor, sourceId, table));
         });
     }
 
@@ -246,20 +249,25 @@ public final class SourceStatements {
                     "its name " + published.formatName()
                             + " is taken in the mirror; rename or drop that view or table");
         }
-        CatalogObjects.requireUserSchemaName(published.schemaName());
-        TableDefinition table = TableEditor.createTable(
-                        editor.allocateId(),
-                        published.schemaName(),
-                        published.name(),
-                        published.columns(),
-                        listKeyColumnNames(published))
-                .build();
+        TableDefinition table = definePublishedTable(editor.allocateId(), published);
         editor.addSchema(published.schemaName());
         editor.putTable(table);
         TableOrigin.Builder origin = new TableOrigin.Builder(TableOrigin.EMPTY, editor.getCatalog());
         origin.createdStaged = isStaged;
         editor.putOrigin(table.schema().id(), origin.build());
         return table;
+    }
+
+    /** Fails if the mirror cannot have the table, for example because of a reserved name. */
+    public static TableDefinition definePublishedTable(int tableId, TableSchema published) {
+        CatalogObjects.requireUserSchemaName(published.schemaName());
+        return TableEditor.createTable(
+                        tableId,
+                        published.schemaName(),
+                        published.name(),
+                        published.columns(),
+                        listKeyColumnNames(published))
+                .build();
     }
 
     private static void addPublishedTable(

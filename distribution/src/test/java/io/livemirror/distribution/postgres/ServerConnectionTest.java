@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.connector.postgres.source.LockWatchdog;
+import io.livemirror.connector.postgres.source.ReplicationSlot;
+import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.connector.postgres.source.SessionConnections;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
+import io.livemirror.connector.postgres.source.StreamPacer;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestPostgres;
 import java.sql.Connection;
@@ -79,6 +82,50 @@ class ServerConnectionTest {
                 LockWatchdog.terminateReaders(control, 7);
                 waitUntil(() -> assertThat(Sql.queryRows(application, COUNT_ADVISORY_LOCKS))
                         .containsExactly("0"));
+            }
+        }
+    }
+
+    @Test
+    void streamTellsASavedPositionFromAnotherHistorys() throws Exception {
+        try (TestPostgres postgres = new TestPostgres();
+                Connection application = postgres.connect()) {
+            Sql.execute(application, "CREATE PUBLICATION mirror");
+            SourceServer server =
+                    new SourceServer("postgresql://postgres@127.0.0.1:%d/postgres".formatted(postgres.getPort()));
+            ReplicationSlot slot = new ReplicationSlot("0123456789abcdef", 1, 0);
+            try (SourceConnection control = server.connect(Purpose.CONTROL)) {
+                long startLsn = slot.createSlot(control);
+                long savedLsn = ReplicationSlot.parseLsn(
+                        control.queryText("SELECT pg_logical_emit_message(false, 'earlier', '1', true)"));
+                control.execute("SELECT pg_logical_emit_message(false, 'earlier', '2', true)");
+                for (long lsn : new long[] {savedLsn, savedLsn + 8}) {
+                    slot.terminateSender(control);
+                    try (SourceConnection replication = server.connect(Purpose.REPLICATION)) {
+                        ReplicationStream stream = new ReplicationStream(
+                                replication, slot, "mirror", startLsn, StreamPacer.measureLink(control, 10_000_000));
+                        assertThat(stream.skipToRecord(lsn, Long.MAX_VALUE)).isEqualTo(lsn == savedLsn);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void onlyTheHeartbeatsConnectionTimesOutAndItClosesTheLostOnes() throws Exception {
+        try (TestPostgres postgres = new TestPostgres()) {
+            SessionConnections session = new SessionConnections(
+                    new SourceServer("postgresql://postgres@127.0.0.1:%d/postgres".formatted(postgres.getPort())));
+            try (SourceConnection monitor = session.connect(Purpose.HEARTBEAT);
+                    SourceConnection replication = session.connect(Purpose.REPLICATION)) {
+                // The server can decode for any time without output.
+                assertThat(replication.getSocketTimeoutMillis()).isZero();
+                assertThat(monitor.getSocketTimeoutMillis()).isPositive();
+                session.closeLostConnections(monitor);
+                monitor.execute("SELECT pg_terminate_backend(%s, 60000)"
+                        .formatted(replication.queryText("SELECT pg_backend_pid()")));
+                session.closeLostConnections(monitor);
+                assertThat(replication.isClosed()).isTrue();
             }
         }
     }

@@ -84,6 +84,16 @@ class UnusualChangeTest extends MirrorTestBase {
         }
     }
 
+    @Test
+    void sourceContinuesAfterAValueWhoseTextExceedsOneGibibyte() throws Exception {
+        shard.execute("CREATE TABLE attachment (id int PRIMARY KEY, body bytea)");
+        mirrorShard("attachment");
+        shard.execute(
+                "INSERT INTO attachment VALUES (1, repeat(repeat('x', 1000), 540000)::bytea); DELETE FROM attachment",
+                "INSERT INTO item VALUES (1)");
+        assertEqualAfterLoad(shard, "SELECT id FROM item UNION ALL SELECT id FROM attachment");
+    }
+
     private void mirrorShard(String tableName) throws Exception {
         cluster.execute(shard.formatCreateSource());
         assertEqualAfterLoad(shard, "TABLE item");

@@ -18,6 +18,7 @@ final class LeadershipTransfer {
     private static final int LOG_FULL_PENALTY = 20;
 
     private static final int CHECKPOINTS_FAIL_PENALTY = 35;
+    private static final int CONNECTOR_CUT_OFF_PENALTY = 40;
     private static final int DAMAGED_PENALTY = 50;
     private static final int NOT_SERVING_PENALTY = 100;
     /** More than that for not serving, because nothing is saved unless the leader delegates the log to the writer. */
@@ -141,6 +142,7 @@ final class LeadershipTransfer {
         return (rank >= 0 && MemberFlags.contains(flags, MemberFlags.SERVING) ? rank : notServingPenalty)
                 + (MemberFlags.contains(flags, MemberFlags.LOG_FULL) ? LOG_FULL_PENALTY : 0)
                 + (MemberFlags.contains(flags, MemberFlags.CHECKPOINTS_FAIL) ? CHECKPOINTS_FAIL_PENALTY : 0)
+                + (MemberFlags.contains(flags, MemberFlags.CONNECTOR_CUT_OFF) ? CONNECTOR_CUT_OFF_PENALTY : 0)
                 + (missesWriter(nodeId, flags) ? MISSES_WRITER_PENALTY : 0)
                 + (target.memberIds().contains(nodeId) ? 0 : LEAVING_PENALTY)
                 + (MemberFlags.contains(flags, MemberFlags.AVOIDS_LEADERSHIP) ? AVOIDS_LEADERSHIP_PENALTY : 0);

@@ -35,6 +35,8 @@ final class MemberFlags {
     static final int CHECKPOINTS_FAIL = 1 << 11;
     /** It has steady {@link WriterContact}. */
     static final int HEARS_WRITER = 1 << 12;
+    /** The connector on its node cannot reach the database that it copies. */
+    static final int CONNECTOR_CUT_OFF = 1 << 13;
 
     private MemberFlags() {}
 

@@ -40,6 +40,7 @@ public final class RaftGroup {
     private boolean caughtUp;
     private long consumedIndex;
     private boolean hasApplicationBackpressure;
+    private boolean isConnectorCutOff;
     private ApplicationState applicationState = ApplicationState.ABSENT;
     private @Nullable Delegation delegation;
     private long confirmedIndex;
@@ -232,6 +233,11 @@ public final class RaftGroup {
     /** Sets whether this member, while it leads, delays new data for a reason of its application. */
     public void setApplicationBackpressure(boolean isApplied) {
         hasApplicationBackpressure = isApplied;
+    }
+
+    /** Sets whether another member would lead better, because this node's connector cannot reach its database. */
+    public void setConnectorCutOff(boolean isCutOff) {
+        isConnectorCutOff = isCutOff;
     }
 
     /** Returns whether this member should delay new data. It may still append the entries that free space. */
@@ -600,6 +606,7 @@ public final class RaftGroup {
                 | (current != null && current.isDirect() ? MemberFlags.DIRECT : 0)
                 | (current != null && current.isLagging() ? MemberFlags.AVOIDS_LEADERSHIP : 0)
                 | (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)
+                | (isConnectorCutOff ? MemberFlags.CONNECTOR_CUT_OFF : 0)
                 | (confirmed ? MemberFlags.CONFIRMED : 0);
     }
 

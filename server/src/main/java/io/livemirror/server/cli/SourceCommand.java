@@ -49,7 +49,7 @@ final class SourceCommand {
         }
         if (!isEqual) {
             System.err.println(
-                    "livemirror: some tables differ. Rows that change every few milliseconds also do, so repeat this while they are idle.");
+                    "livemirror: some tables differ or were not compared. Rows that change every few milliseconds also differ, so repeat this while they are idle.");
         }
         return isEqual ? 0 : 1;
     }

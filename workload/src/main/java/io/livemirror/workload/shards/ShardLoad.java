@@ -106,7 +106,8 @@ final class ShardLoad implements AutoCloseable {
         SourceComparer comparer = new SourceComparer(connection, new SourceConnection(mirror), sourceName);
         List<String> names = new ArrayList<>();
         for (PublishedTable table : Publication.read(connection, NAME).tables()) {
-            if (comparer.compareTable(table).differentBucketCount() > 0) {
+            SourceComparer.Result result = comparer.compareTable(table);
+            if (result == null || result.differentBucketCount() > 0) {
                 names.add(table.name());
             }
         }

@@ -106,6 +106,7 @@ public final class LocalStream implements IngestStream {
     }
 
     void redirectIfObsolete(RaftGroup group) {
+        group.setConnectorCutOff(listener.isCutOff());
         long nowMicros = environment.clock().getMicros();
         if (group.isLeader() && (!isOpened() || openTerm == group.getTerm())) {
             leadingMicros = nowMicros;

@@ -9,6 +9,8 @@ import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
 import io.livemirror.definition.ddl.SourceStatements;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,9 +57,17 @@ public final class PublicationReconciler {
             IntUnaryOperator reloadCounts,
             IntPredicate hasIrreplaceableRows,
             PushedBindings.ValueCounter valueCounter,
+            ValueChecker valueChecker,
             ColumnFill.Preparer fillPreparer,
             boolean isStreamCurrent,
             LongSupplier nextMicros) {}
+
+    /** Reads the mirror. */
+    @FunctionalInterface
+    public interface ValueChecker {
+        /** Returns whether the sources that cannot reload have only texts in a column that {@code type} would store too. */
+        boolean hasOnlyValidValues(TableSchema table, int columnId, DataType type);
+    }
 
     /** The new mapping, and why the rows must be loaded again, or null if they need not be. */
     public record Result(TableMapping mapping, @Nullable String reloadCause, List<ColumnFill> fills) {

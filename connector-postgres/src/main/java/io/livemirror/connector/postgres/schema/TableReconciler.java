@@ -15,7 +15,9 @@ import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.OpaqueType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.definition.ddl.InitialBindings;
 import io.livemirror.definition.ddl.TypeWidening;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 final class TableReconciler {
     private static final int MAX_OLD_LAYOUT_COUNT = 16;
     private static final int MAX_FINISHED_MASK_COUNT = 4;
+    private static final Set<TypeKind> PARSED_KINDS =
+            Set.of(TypeKind.MONEY, TypeKind.INET, TypeKind.CIDR, TypeKind.ENUM, TypeKind.ARRAY);
+    private static final DataType UNCONVERTED_TYPE =
+            OpaqueType.createUnnamed("text that a pushed or finished source has stored in another form");
 
     private final Input input;
     private final CatalogEditor catalog;
@@ -69,7 +75,10 @@ final class TableReconciler {
 
     private Result mapTable(@Nullable TableMapping previous, boolean wasMember) {
         if (!catalog.getBindings().origins().containsKey(tableId)) {
-            excludeFormerColumns();
+            InitialBindings.excludeFormerColumns(
+                    mirrored.origin,
+                    mirrored.definition,
+                    table.columns().stream().map(PublishedColumn::name).toList());
         }
         boolean isUnseen = Objects.equals(mirrored.origin.validFromMicros.get(input.sourceId()), TableOrigin.UNSEEN);
         ColumnMatcher matcher = new ColumnMatcher(mirrored, table, previous);
@@ -81,8 +90,9 @@ final class TableReconciler {
         for (PublishedColumn column : table.columns()) {
             ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
             String typeProblem = target == null ? null : followType(column, target, previous);
-            if (target != null && typeProblem == null && mirrored.isAlterable()) {
-                typeProblem = mergeTextTypes(target.id());
+            if (target != null && typeProblem == null) {
+                typeProblem =
+                        mirrored.isAlterable() ? mergeTextTypes(target.id()) : checkStagedType(column.type(), target);
             }
             if (target != null && typeProblem != null) {
                 typeProblems.put(target.id(), typeProblem);
@@ -176,18 +186,6 @@ final class TableReconciler {
     private boolean canMask(int columnId) {
         ColumnSchema column = mirrored.findColumn(columnId);
         return column != null && column.type().kind() != TypeKind.NUMERIC;
-    }
-
-    /** Earlier releases recorded only the former names of dropped columns. */
-    private void excludeFormerColumns() {
-        for (PublishedColumn column : table.columns()) {
-            Integer formerId = mirrored.definition.formerColumnIds().get(column.name());
-            if (formerId != null
-                    && mirrored.findColumn(formerId) == null
-                    && !mirrored.editor.hasColumn(column.name())) {
-                mirrored.origin.excludedColumnNames.add(column.name());
-            }
-        }
     }
 
     private TableBinding putBinding(
@@ -313,10 +311,36 @@ final class TableReconciler {
         ColumnSchema column = Objects.requireNonNull(mirrored.findColumn(columnId));
         try {
             DataType type = ColumnTypeMerger.mergeTypes(column.type(), listActiveTypes(columnId));
+            if (hasUnconvertedValues(column, type)) {
+                type = UNCONVERTED_TYPE;
+            }
             if (!type.equals(column.type())) {
                 mirrored.editor.widenColumn(column.name(), type);
             }
             return null;
+        } catch (LivemirrorException exception) {
+            return "cannot be merged: " + exception.getMessage();
+        }
+    }
+
+    /** A new type keeps the stored text, which a source that cannot load it again can have spelled in another way. */
+    private boolean hasUnconvertedValues(ColumnSchema column, DataType type) {
+        return type.kind() != column.type().kind()
+                && PARSED_KINDS.contains(type.kind())
+                && input.hasIrreplaceableRows().test(tableId)
+                && !input.valueChecker().hasOnlyValidValues(mirrored.definition.schema(), column.id(), type);
+    }
+
+    /** Returns why the activation of this staged source would take the meaning from a column that is stored as text, or null. */
+    private @Nullable String checkStagedType(DataType type, ColumnSchema target) {
+        List<DataType> types = new ArrayList<>(listActiveTypes(target.id()));
+        types.addFirst(type);
+        try {
+            return ColumnTypeMerger.mergeTypes(target.type(), types).kind() == TypeKind.OPAQUE
+                            && target.type().kind() != TypeKind.OPAQUE
+                            && types.size() > 1
+                    ? formatTypeProblem(type, target, tryReplacement(false))
+                    : null;
         } catch (LivemirrorException exception) {
             return "cannot be merged: " + exception.getMessage();
         }

@@ -249,6 +249,7 @@ final class FollowedTables {
                 (table, sourceName, columnId) -> valueCounts.computeIfAbsent(
                         List.of(table, sourceName, columnId),
                         _ -> context.mirror().countValues(table, sourceName, columnId)),
+                context.mirror()::hasOnlyValidValues,
                 filler,
                 isStreamCurrent,
                 this::getNextMicros);
@@ -292,6 +293,9 @@ final class FollowedTables {
 
     /** Discards the table's rows, so that queries on it fail until it is loaded again. */
     void invalidateTable(FollowedTable table, String cause) {
+        if (table.mapping.isLoaded()) {
+            guard.announceReloads(List.of(table.mapping.tableId()));
+        }
         table.cancelLoad();
         LOGGER.info(
                 "Table {} of source {} must be loaded: {}",

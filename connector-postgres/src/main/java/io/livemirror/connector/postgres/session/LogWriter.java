@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class LogWriter implements IngestListener, AutoCloseable {
 
     private final IngestStream stream;
     private final Consumer<@Nullable LivemirrorException> endListener;
+    private final BooleanSupplier cutOffTest;
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private final Queue<UnsavedBatch> unsavedBatches = new ArrayDeque<>();
     private long unsavedBytes;
@@ -49,7 +51,12 @@ final class LogWriter implements IngestListener, AutoCloseable {
     private long transactionMicros;
 
     /** {@code endListener} receives the log's rejection, or null when this node stops leading. It must not block. */
-    LogWriter(IngestService log, int sourceId, Consumer<@Nullable LivemirrorException> endListener) {
+    LogWriter(
+            IngestService log,
+            int sourceId,
+            Consumer<@Nullable LivemirrorException> endListener,
+            BooleanSupplier cutOffTest) {
+        this.cutOffTest = cutOffTest;
         this.endListener = endListener;
         stream = log.openStream(sourceId, this);
     }
@@ -138,6 +145,11 @@ final class LogWriter implements IngestListener, AutoCloseable {
 
     void waitForLoadCapacity() {
         waitForUnsavedBytes(MAX_UNSAVED_LOAD_BYTES);
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return cutOffTest.getAsBoolean();
     }
 
     @Override

@@ -18,7 +18,10 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
 import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.ValueValidator;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
@@ -111,6 +114,43 @@ public final class MirrorReader {
                 ? name + " IS NOT NULL"
                 : "%s::text IS DISTINCT FROM '%s'"
                         .formatted(name, formatDefaultAsText(column).replace("'", "''"));
+    }
+
+    /** Checks the values of each source that is finished or not FROM POSTGRES. Returns false if one cannot be read. */
+    boolean hasOnlyValidValues(TableSchema table, int columnId, DataType type) {
+        if (table.findColumnIndex(columnId) < 0) {
+            return true;
+        }
+        String name = Purge.formatColumnName(columnId);
+        try {
+            for (SourceDefinition source : catalogs.getCatalog().sources().values()) {
+                if (source.origin() == null || source.finished()) {
+                    readRows(
+                            table,
+                            source.name(),
+                            name,
+                            "WHERE " + name + " IS NOT NULL",
+                            SnapshotOptions.NO_MIN_TIMESTAMP,
+                            (_, batch) -> requireValidValues(batch, type));
+                }
+            }
+            return true;
+        } catch (LivemirrorException _) {
+            return false;
+        }
+    }
+
+    private static void requireValidValues(Batch batch, DataType type) {
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            byte[] text = TextFormat.format(DataType.TEXT, batch.columns()[0], rowIndex, ZoneOffset.UTC);
+            if (!ValueValidator.isValidBytes(type, text, 0, text.length)
+                    || (type.kind() == TypeKind.ENUM
+                            && type.details() instanceof EnumType labels
+                            && !labels.getLabels().contains(new String(text, StandardCharsets.UTF_8)))) {
+                throw new LivemirrorException(
+                        SqlState.INVALID_TEXT_REPRESENTATION, "a value is not a valid " + type.formatName());
+            }
+        }
     }
 
     /** A default is stored in its output format, which for a boolean differs from its cast to text. */

@@ -51,7 +51,7 @@ final class SnapshotGuard {
             for (int tableId : tableIds) {
                 long micros = getValidFromMicros(editor.getCatalog(), tableId);
                 if (micros != TableOrigin.UNSEEN) {
-                    raiseValidFrom(editor, List.of(tableId), micros + 1);
+                    raiseValidFrom(editor, List.of(tableId), Math.max(micros, 0) + 1);
                 }
             }
         });

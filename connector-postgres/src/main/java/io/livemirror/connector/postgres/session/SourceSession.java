@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,9 +61,10 @@ public final class SourceSession {
     }
 
     /** Blocks until the session ends. Returns its failure, or null if it was stopped or this node does not lead. */
-    public @Nullable String runSession() throws InterruptedException {
+    public @Nullable String runSession(BooleanSupplier cutOffTest) throws InterruptedException {
         try (scope) {
-            LogWriter log = scope.addResource(new LogWriter(context.log(), context.sourceId(), scope::endScope));
+            LogWriter log =
+                    scope.addResource(new LogWriter(context.log(), context.sourceId(), scope::endScope, cutOffTest));
             if (!log.waitUntilOpened()) {
                 return null;
             }

@@ -142,8 +142,16 @@ final class StreamOpener {
         identity.requirePosition(replication, saved.offset());
         if (MappingStore.getFingerprint(saved.stateId()) == 0) {
             identity.requireTimeline(replication, saved.offset());
-            slot.requireChangesAfter(control, saved.offset());
-            return startStream(replication, saved.offset());
+            long confirmedLsn = slot.requireChangesAfter(control, saved.offset());
+            // A restored server has restarted, and its slot is behind any position that its copy lacks.
+            if (confirmedLsn == saved.offset() || ServerIdentity.readStartMicros(control) <= log.getTimestamp()) {
+                return startStream(replication, saved.offset());
+            }
+            ReplicationStream stream = startStream(replication, confirmedLsn);
+            if (!stream.skipToRecord(saved.offset(), log.getTimestamp() + 1)) {
+                throw createMissingRecord(saved);
+            }
+            return stream;
         }
         return startStream(replication, slot.requireChangesAfter(control, saved.offset() - 1));
     }
@@ -151,9 +159,13 @@ final class StreamOpener {
     private static void skipToSavedPosition(ReplicationStream stream, SenderPosition saved) throws SQLException {
         int fingerprint = MappingStore.getFingerprint(saved.stateId());
         if (fingerprint != 0 && !stream.skipToBoundary(saved.offset(), fingerprint)) {
-            throw ServerIdentity.createDivergence(
-                    "its WAL lacks the record that the mirror applied at " + ReplicationSlot.formatLsn(saved.offset()));
+            throw createMissingRecord(saved);
         }
+    }
+
+    private static LivemirrorException createMissingRecord(SenderPosition saved) {
+        return ServerIdentity.createDivergence(
+                "its WAL lacks the record that the mirror applied at " + ReplicationSlot.formatLsn(saved.offset()));
     }
 
     /**

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,10 @@ public final class ReplicationStream {
     private final @Nullable MessageTranscoder transcoder;
     private final Queue<ByteBuffer> skippedRelations = new ArrayDeque<>();
     private long decodedLsn;
+    /** The end of the last commit, or of the last logical message outside a transaction, whatever its prefix. */
+    private long recordLsn;
+
+    private long commitMicros;
     /** Those that have been read and not yet logged. */
     private final Deque<Boundary> boundaries = new ArrayDeque<>();
 
@@ -81,14 +86,24 @@ public final class ReplicationStream {
 
     /** Discards the messages up to {@code lsn}, and returns whether a boundary with {@code fingerprint} ends there. */
     public boolean skipToBoundary(long lsn, int fingerprint) throws SQLException {
-        while (findBoundary(lsn) == null && decodedLsn < lsn) {
+        skipMessages(lsn, () -> findBoundary(lsn) != null);
+        return new Boundary(lsn, fingerprint).equals(findBoundary(lsn));
+    }
+
+    /** Like {@link #skipToBoundary}, for a position of release 0.2.0: a logical message or a commit by {@code maxMicros} must end there. */
+    public boolean skipToRecord(long lsn, long maxMicros) throws SQLException {
+        skipMessages(lsn, () -> recordLsn >= lsn);
+        return recordLsn == lsn && commitMicros <= maxMicros;
+    }
+
+    private void skipMessages(long lsn, BooleanSupplier hasArrived) throws SQLException {
+        while (!hasArrived.getAsBoolean() && decodedLsn < lsn) {
             ByteBuffer message = readFrame();
             // A connection receives each Relation message only once.
             if (message != null && message.get(message.position()) == 'R') {
                 skippedRelations.add(message);
             }
         }
-        return new Boundary(lsn, fingerprint).equals(findBoundary(lsn));
     }
 
     /** Blocks for the next message. The buffer is positioned at its type, and belongs to the caller. */
@@ -185,8 +200,13 @@ public final class ReplicationStream {
     private @Nullable ByteBuffer inspectMessage(ByteBuffer message) {
         int start = message.position();
         switch (message.get(start)) {
-            case 'C' -> recordBoundary(message, message.getLong(start + 2 + Long.BYTES));
+            case 'C' -> {
+                recordLsn = message.getLong(start + 2 + Long.BYTES);
+                commitMicros = message.getLong(start + 2 + 2 * Long.BYTES) + EPOCH_MICROS;
+                recordBoundary(message, recordLsn);
+            }
             case 'M' -> {
+                recordLsn = message.get(start + 1) == 0 ? message.getLong(start + 2) : recordLsn;
                 if (!isHeartbeat(message)) {
                     return null;
                 }

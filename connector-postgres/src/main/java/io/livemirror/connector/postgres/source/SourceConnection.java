@@ -39,7 +39,11 @@ public final class SourceConnection implements AutoCloseable {
         connection.setNetworkTimeout(Runnable::run, seconds * 1000);
     }
 
-    boolean isClosed() {
+    public int getSocketTimeoutMillis() throws SQLException {
+        return connection.getNetworkTimeout();
+    }
+
+    public boolean isClosed() {
         return isClosed;
     }
 
