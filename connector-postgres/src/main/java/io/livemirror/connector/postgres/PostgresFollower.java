@@ -7,6 +7,7 @@ import io.livemirror.connector.postgres.session.SourceSession;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +100,11 @@ final class PostgresFollower implements SourceFollower {
         while (!isStopped) {
             try {
                 if (session == null || !session.isLeading()) {
-                    context.store().refreshCache();
+                    List<Long> stateIds = context.store().refreshCache();
+                    // A former leader can have the only intact copy.
+                    if (!stateIds.isEmpty()) {
+                        context.store().repairState(stateIds.getLast());
+                    }
                 }
             } catch (IOException | RuntimeException exception) {
                 LOGGER.debug("Cannot read the state of source {}", context.sourceName(), exception);
