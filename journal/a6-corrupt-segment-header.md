@@ -15,10 +15,10 @@ The same mistake had a second form. A damaged last frame counts as a torn write,
 Each frame names its generation. Recovery now looks for a valid frame in a file without a valid header. After a torn first write, such
 frames are of the file's previous use, and so older than the newest segment. A newer one proves corruption.
 
-A log whose last frame has an entry gets an empty frame once it has been idle for 50 to 150 ms. Damage to the entry then has a
+A log whose last frame has an entry gets an empty frame once it has been idle for 50 to 150 ms, or when it is closed. Damage to the entry then has a
 valid frame after it. Earlier releases read an empty frame, so the format is unchanged.
 
-Damage to a frame that was written in the last 150 ms before the process ended still looks like a torn write. Telling them apart
+Damage to a frame that was written in the last 150 ms before a crash still looks like a torn write. Telling them apart
 needs a second sync before every acknowledgement, which was not built.
 
 ## Tests

@@ -43,6 +43,11 @@ public final class OpenTransaction {
         return log.getLastIndex() - startIndex;
     }
 
+    /** Returns whether abandoning it would let a checkpoint free more than twice what must be sent again. */
+    public boolean pinsMostlyEarlierEntries() {
+        return countPinnedBytes() > 2 * countBytes();
+    }
+
     long countPinnedBytes() {
         return blocksCheckpoint ? log.countAllBytes() : countBytes();
     }

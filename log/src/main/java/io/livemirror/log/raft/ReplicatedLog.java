@@ -178,6 +178,7 @@ public final class ReplicatedLog implements Closeable {
     /** Closes the files. The executors must have stopped. */
     @Override
     public void close() throws IOException {
+        wal.terminateStoppedLog();
         wal.close();
     }
 

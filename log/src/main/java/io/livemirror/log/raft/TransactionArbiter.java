@@ -41,7 +41,6 @@ final class TransactionArbiter {
     private final Map<Integer, Attempt> oversizedAttempts = new HashMap<>();
 
     private @Nullable OpenTransaction preferred;
-    private int shortageTickCount;
     private int deadlockTickCount;
     private boolean stopsWriters;
 
@@ -69,13 +68,12 @@ final class TransactionArbiter {
         }
         boolean isDiskLow = space.isDiskLow();
         LogSpace.Usage open = space.getOpenUsage();
-        shortageTickCount = isDiskLow || space.exceedsEntryLimit() ? shortageTickCount + 1 : 0;
         deadlockTickCount = isDeadlocked(isDiskLow, open) ? deadlockTickCount + 1 : 0;
         // Otherwise the other members would go on, and relay to this one until its disk or its heap is exhausted.
         stopsWriters =
                 (isDiskLow && open.bytes() > options.budgetBytes()) || open.entryCount() > options.maxEntryCount();
         RaftGroup largest = openGroups.stream()
-                .filter(group -> !pinsMostlyEarlierEntries(getTransaction(group)))
+                .filter(group -> !getTransaction(group).pinsMostlyEarlierEntries())
                 .max(PRIORITY)
                 .orElse(null);
         for (RaftGroup group : openGroups) {
@@ -106,8 +104,7 @@ final class TransactionArbiter {
         if (transaction.countEntries() > DOMINANT_SHARE * options.maxEntryCount()) {
             return TransactionVerdict.EXCEEDS_ENTRY_LIMIT;
         }
-        if (transaction.excessHeaderTickCount > IDLE_TICK_COUNT
-                || (shortageTickCount > RETRY_TICK_COUNT && pinsMostlyEarlierEntries(transaction))) {
+        if (transaction.excessHeaderTickCount > IDLE_TICK_COUNT) {
             return TransactionVerdict.RETRY;
         }
         if (group.equals(largest)) {
@@ -150,10 +147,6 @@ final class TransactionArbiter {
                 ? transaction.countPinnedBytes() > DOMINANT_SHARE * active.bytes()
                 : transaction.countPinnedEntries() > DOMINANT_SHARE * active.entryCount();
         return isDominant ? TransactionVerdict.RETRY : TransactionVerdict.CONTINUE;
-    }
-
-    private static boolean pinsMostlyEarlierEntries(OpenTransaction transaction) {
-        return transaction.countPinnedBytes() > 2 * transaction.countBytes();
     }
 
     private static OpenTransaction getTransaction(RaftGroup group) {

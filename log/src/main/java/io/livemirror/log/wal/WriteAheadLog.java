@@ -11,6 +11,8 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the records of all groups durable with group commit: one write is in progress at a time, and the next takes
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * failure is fatal, because the state of the file is then unknown.
  */
 public final class WriteAheadLog implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+
     /** Each read thread keeps a buffer of this size, however large the bodies are. */
     private static final int READ_CHUNK_BYTES = 256 << 10;
 
@@ -141,6 +145,23 @@ public final class WriteAheadLog implements Closeable {
                 && queuedRecords.isEmpty()
                 && environment.clock().getMonotonicNanos() - writeStartNanos >= idleNanos) {
             append(new WalRecord.Release(releasedPosition));
+        }
+    }
+
+    /** Like {@link #terminateIdleLog}, but blocks, and is called once the executors have stopped. */
+    public void terminateStoppedLog() {
+        // After a failed write, the state of the file is unknown.
+        if (endsWithEntry && !writing) {
+            endsWithEntry = false;
+            try {
+                writer.stopWaiting();
+                writer.write(List.of(new WalRecord.Release(releasedPosition)));
+            } catch (IOException e) {
+                LOGGER.warn(
+                        "Cannot write the last, empty frame in directory={}: {}",
+                        environment.directory(),
+                        e.toString());
+            }
         }
     }
 

@@ -159,6 +159,15 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
     }
 
     @Test
+    void damagedLastEntryOfAStoppedLogIsCorruption() throws IOException {
+        writeEntries(1, 3, 1);
+        wal.terminateStoppedLog();
+        flipBit(3);
+
+        assertThatThrownBy(() -> reopen(false)).hasMessageContaining("has an invalid frame");
+    }
+
+    @Test
     void missingSegmentIsCorruption() throws IOException {
         writeEntries(1, 30, 1);
         Files.delete(Disk.LOCAL.listFiles(directory).get(1));

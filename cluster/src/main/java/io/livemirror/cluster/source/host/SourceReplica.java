@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.host;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
+import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.ingest.ControlWriter;
@@ -333,6 +334,11 @@ final class SourceReplica {
         error = error == null ? recovery.findError() : error;
         error = error == null && group.isLeader() ? checkpointFailures.findError() : error;
         String stallError = stalls.findError(committed.getState(), session);
+        // A gateway of release 0.3.0 would show this for a source that the other members keep saving.
+        if (SourceStatus.NO_LEADER_ERROR.equals(stallError)
+                && !node.getCatalog().features().hasLevel2()) {
+            stallError = null;
+        }
         return new ReplicaReport(
                 definition.id(),
                 group.getLeaderId(),

@@ -54,6 +54,9 @@ final class EpochController {
     /** The last Abandon entry that this leader has appended. */
     private long abandonIndex;
 
+    private long lastBatchCount = Long.MIN_VALUE;
+    private long lastBatchMicros;
+
     EpochController(RaftGroup group, LogTail tail, IngestEnvironment environment, Map<Long, RemoteStream> streams) {
         this.group = group;
         this.tail = tail;
@@ -93,7 +96,7 @@ final class EpochController {
     }
 
     /**
-     * Marks the incomplete transaction for abandonment if the members ask for that. A remote sender then sends it again by itself,
+     * Marks the incomplete transaction for abandonment if the members ask for that, or it delays the checkpoint that a full log needs. A remote sender then sends it again by itself,
      * and a local one in its next stream. Returns the error if the transaction is refused instead, or else null.
      */
     @Nullable
@@ -101,6 +104,11 @@ final class EpochController {
         SourceState state = tail.getState();
         long sequence = state.progress().sequence() + 1;
         OpenTransaction transaction = group.findOpenTransaction();
+        long nowMicros = environment.clock().getMicros();
+        if (getEpoch().batchCount() != lastBatchCount) {
+            lastBatchCount = getEpoch().batchCount();
+            lastBatchMicros = nowMicros;
+        }
         if (!state.insideTransaction() || abandonedSequence != sequence) {
             abandonedSequence = 0;
         }
@@ -113,6 +121,12 @@ final class EpochController {
             return null;
         }
         TransactionVerdict verdict = group.findVerdict();
+        if (verdict == TransactionVerdict.CONTINUE
+                && nowMicros - lastBatchMicros > STALL_TIMEOUT_MICROS
+                && transaction.pinsMostlyEarlierEntries()
+                && group.isLogFull()) {
+            verdict = TransactionVerdict.RETRY;
+        }
         if (verdict == TransactionVerdict.CONTINUE) {
             return null;
         }

@@ -18,6 +18,7 @@ class StalledSourceTest {
 
     @BeforeEach
     void startSource() {
+        cluster.raiseFeatureLevel();
         sender = cluster.addSender();
         cluster.waitUntil("the source has a leader", cluster::isSettled);
         assertThat(sender.isSaving()).isTrue();
