@@ -6,8 +6,8 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.distribution.fixture.Checkpoints;
 import io.livemirror.distribution.fixture.TestCluster;
-import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,14 +66,7 @@ class DisasterRecoveryTest {
         try {
             cluster.execute(SCHEMA);
             sendTransaction(cluster, 1, formatInsert("damaged", 1));
-            // A checkpoint of the empty tables can precede the transaction.
-            waitUntil(() -> {
-                List<Path> files = listObjects(cluster, ".flush");
-                assertThat(files).isNotEmpty();
-                assertThat(listObjects(cluster, ".checkpoint").stream().map(DisasterRecoveryTest::parseName))
-                        .isNotEmpty()
-                        .allMatch(name -> name.compareTo(parseName(files.getFirst())) > 0);
-            });
+            Checkpoints.waitForCheckpointWithRows(() -> listObjects(cluster, ""));
             // The log entry that names the checkpoint follows it within milliseconds, and this is saved after that.
             cluster.ingest("shard", formatHeartbeat(START_MICROS + 1)).requireSuccess();
             return cluster;
@@ -81,10 +74,6 @@ class DisasterRecoveryTest {
             cluster.close();
             throw e;
         }
-    }
-
-    private static ObjectName parseName(Path object) {
-        return ObjectName.parseName(object.getFileName().toString());
     }
 
     private static void assertCorrupt(TestCluster cluster, Path object) throws IOException, SQLException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.livemirror.distribution.fixture.Checkpoints;
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.server.local.FreePorts;
@@ -60,7 +61,7 @@ class ZeroedReadsTest {
         startNode();
         runSql("CREATE TABLE item (id bigint PRIMARY KEY); CREATE SOURCE shard").requireSuccess();
         insertRows(1);
-        waitUntil(() -> assertThat(listSourceObjects()).anyMatch(key -> key.endsWith(".checkpoint")));
+        Checkpoints.waitForCheckpointWithRows(this::listSourceObjects);
         insertRows(2);
 
         node.destroyForcibly().onExit().join();
