@@ -19,5 +19,5 @@ again. The flag ends after 0.5 s of silence and the leader waits 1.5 s, so a sen
 
 ## Cost
 
-Saving can pause for about 2 s. Each message of a sender reads the clock once more. While nodes of 0.3.0 take part, which never set the
-flag, a source with a sender prefers a newer node as its leader.
+Saving can pause for about 2 s. Each message of a sender reads the clock once more. Nodes of 0.3.0 never set the flag, so a second one
+states its absence. Without that, a new node that does not serve would have kept the leadership from the old ones that do.

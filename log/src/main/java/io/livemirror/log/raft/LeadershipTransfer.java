@@ -126,7 +126,7 @@ final class LeadershipTransfer {
     private boolean missesWriter(int nodeId, int flags) {
         if (nodeId == node.getNodeId()
                 ? !group.hasLostWriter()
-                : MemberFlags.contains(flags, MemberFlags.HEARS_WRITER)) {
+                : !MemberFlags.contains(flags, MemberFlags.LACKS_WRITER)) {
             return false;
         }
         return MemberFlags.contains(group.computeFlags(), MemberFlags.HEARS_WRITER)

@@ -37,6 +37,8 @@ final class MemberFlags {
     static final int HEARS_WRITER = 1 << 12;
     /** The connector on its node cannot reach the database that it copies. */
     static final int CONNECTOR_CUT_OFF = 1 << 13;
+    /** It has no steady {@link WriterContact}. A member of release 0.3.0 sets neither this nor {@link #HEARS_WRITER}. */
+    static final int LACKS_WRITER = 1 << 14;
 
     private MemberFlags() {}
 

@@ -602,7 +602,7 @@ public final class RaftGroup {
         return applicationState.flags
                 | node.computeFlags(this)
                 | (openTransaction == null ? 0 : openTransaction.verdict.flags)
-                | (writerContact.isSteady(node.getNowNanos()) ? MemberFlags.HEARS_WRITER : 0)
+                | (writerContact.isSteady(node.getNowNanos()) ? MemberFlags.HEARS_WRITER : MemberFlags.LACKS_WRITER)
                 | (current != null && current.isDirect() ? MemberFlags.DIRECT : 0)
                 | (current != null && current.isLagging() ? MemberFlags.AVOIDS_LEADERSHIP : 0)
                 | (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)
