@@ -94,7 +94,7 @@ class ClusterClockTest {
         client.createBuilder(0, 0).heartbeat(nowMicros);
         scheduler.runFor(10 * Scheduler.MILLISECOND);
         LivemirrorException refusal = new LivemirrorException(SqlState.DATETIME_FIELD_OVERFLOW, "a member's own error");
-        client.injectMessage(
+        client.receiveInjectedMessage(
                 3,
                 new StreamMessage.Refused(
                         client.opened.epochId(), 1, false, IngestMessage.Failure.fromException(refusal)));

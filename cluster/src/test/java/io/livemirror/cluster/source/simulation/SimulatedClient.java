@@ -97,6 +97,11 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
         trySend(nodeId, new Envelope(sourceId, sender.getSenderId(), message));
     }
 
+    /** Gives the sender a message as if {@code nodeId} had sent it. */
+    void receiveInjectedMessage(int nodeId, StreamMessage message) {
+        sender.receiveMessage(nodeId, message);
+    }
+
     @Override
     public long getMicros() {
         return scheduler.getNowNanos() / 1_000;
