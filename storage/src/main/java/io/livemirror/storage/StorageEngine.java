@@ -36,6 +36,11 @@ public interface StorageEngine extends AutoCloseable {
 
     MemoryUsage getMemoryUsage();
 
+    /** Returns whether pins keep so many replaced row groups on the heap that the oldest should be revoked. */
+    default boolean hasExcessPinnedMemory() {
+        return false;
+    }
+
     BufferPool getBufferPool();
 
     /** Frees the engine's memory. All stores and pins must be closed. */

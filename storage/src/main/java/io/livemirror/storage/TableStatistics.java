@@ -26,4 +26,8 @@ public record TableStatistics(
         long flushedBytes,
         long rewrittenBytes,
         long rewriteBacklogRowCount,
-        Map<Integer, ColumnStatistics> columnRanges) {}
+        Map<Integer, ColumnStatistics> columnRanges) {
+    public static TableStatistics createEmpty(int tableId) {
+        return new TableStatistics(tableId, TableState.READY, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of());
+    }
+}

@@ -12,6 +12,7 @@ import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.TestReplica;
 import io.livemirror.storage.fixture.TestSchemas;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,51 @@ class ManyTablesMemoryTest extends ReplicaPairTest {
         }
         pair.follower.restartStore();
         assertThat(pair.follower.engine.getMemoryUsage().primaryIndexBytes()).isLessThan(LIMIT_BYTES * 2 / 3);
+    }
+
+    @Test
+    void keepsOnlyTheDefinitionOfATableWithoutChanges() {
+        TableSchema schema = defineWideTable(2);
+        TableSchema altered = TestSchemas.alterSchema(schema, schema.columns());
+        pair.insertKeys(IntStream.of(1));
+        pair.commitCheckpoint();
+        source.defineTable(altered);
+        pair.commitCheckpoint();
+        pair.follower.restartStore();
+
+        for (TestReplica replica : pair.replicas) {
+            assertThat(replica.getStore().findSchema(2)).isEqualTo(altered);
+            assertThat(replica.getStatistics(2)).isEqualTo(TableStatistics.createEmpty(2));
+            try (SnapshotPin pin = pair.pinSnapshot(replica, pair.getWatermark())) {
+                assertThat(pin.findHistory(2)).isNull();
+                source.assertSnapshot(pin, altered);
+            }
+        }
+        long timestamp = pair.commitChanges(() -> source.insertRow(2, createWideRow()));
+        pair.commitCheckpoint();
+        pair.follower.restartStore();
+        try (SnapshotPin pin = pair.pinSnapshot(pair.follower, timestamp)) {
+            source.assertSnapshot(pin, altered);
+        }
+    }
+
+    @Test
+    void reportsWhenTheReplacedFilesOfPinsExceedTheirShareOfTheHeap() {
+        List<SnapshotPin> pins = new ArrayList<>();
+        pair.insertKeys(IntStream.range(0, 10));
+        while (!pair.uploader.engine.hasExcessPinnedMemory() && pins.size() < 2000) {
+            pair.advanceHorizons();
+            pair.commitCheckpoint();
+            pins.add(pair.pinSnapshot(pair.uploader, pair.getWatermark()));
+            pair.updateKeys(IntStream.range(0, 10));
+            pair.finishWork(Duration.ofSeconds(16));
+        }
+        assertThat(pins).hasSizeBetween(20, 1000);
+
+        pins.forEach(SnapshotPin::close);
+        pair.finishWork(Duration.ofSeconds(1));
+
+        assertThat(pair.uploader.engine.hasExcessPinnedMemory()).isFalse();
     }
 
     private static long getBufferBytes(TestReplica replica) {

@@ -201,6 +201,11 @@ class ModelBasedTest {
         try (SnapshotPin later = store.pinSnapshot(store.getWatermark())) {
             TableHistory before = earlier.findHistory(tableId);
             TableHistory after = later.findHistory(tableId);
+            if (before == null) {
+                assertThat(source.listExpectedRows(source.getSchema(tableId), earlier.getTimestamp()))
+                        .isEmpty();
+                return;
+            }
             before.requestRetention(this, earlier.getTimestamp());
             long[] diedRowIds = LongStream.range(after.getFloorRowId(), before.getEndRowId())
                     .filter(rowId -> before.isVisible(rowId) && !after.isVisible(rowId))

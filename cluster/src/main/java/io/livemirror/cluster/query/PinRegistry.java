@@ -16,6 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class PinRegistry {
     private final int nodeId;
     private final ClusterPins leases;
+    /** Whether the last revocation was for the heap, and not for the disk. */
+    private volatile boolean lacksMemory;
+
     private final Set<Reader> readers = ConcurrentHashMap.newKeySet();
 
     /** The pins of a fragment. */
@@ -66,8 +69,9 @@ final class PinRegistry {
         return pinned;
     }
 
-    /** Frees the disk space of the oldest snapshot that has been leased for {@code minAge}, and ends its fragments. */
+    /** Frees the disk space and the heap of the oldest snapshot that has been leased for {@code minAge}, and ends its fragments. */
     void revokeOldestPin(Duration minAge) {
+        lacksMemory = leases.hasExcessPinnedMemory();
         leases.revokeOldestPin(minAge)
                 .ifPresent(timestampMicros -> readers.stream()
                         .filter(reader -> reader.timestampMicros == timestampMicros)
@@ -104,8 +108,11 @@ final class PinRegistry {
 
     private LivemirrorException createRevocation(long timestampMicros) {
         return new LivemirrorException(
-                SqlState.DISK_FULL,
-                "node %d released the snapshot at %s because its disk is nearly full"
-                        .formatted(nodeId, QuerySnapshot.formatTimestamp(timestampMicros)));
+                lacksMemory ? SqlState.OUT_OF_MEMORY : SqlState.DISK_FULL,
+                "node %d released the snapshot at %s because %s"
+                        .formatted(
+                                nodeId,
+                                QuerySnapshot.formatTimestamp(timestampMicros),
+                                lacksMemory ? "old snapshots hold too much of its heap" : "its disk is nearly full"));
     }
 }

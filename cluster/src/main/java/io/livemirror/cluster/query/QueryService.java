@@ -200,8 +200,9 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     /** Gives up one old snapshot at a time, and then waits for the files that only it kept to be deleted. */
     private void revokePinIfDiskIsFull() {
-        fullDiskTickCount =
-                node.options().spillSpace().getDisk().hasRoomFor(DiskSpace.Use.PINS) ? 0 : fullDiskTickCount + 1;
+        boolean hasRoom = node.options().spillSpace().getDisk().hasRoomFor(DiskSpace.Use.PINS)
+                && !node.pins().getLeases().hasExcessPinnedMemory();
+        fullDiskTickCount = hasRoom ? 0 : fullDiskTickCount + 1;
         if (fullDiskTickCount % TICKS_PER_SECOND == 1) {
             node.pins().revokeOldestPin(MIN_REVOKED_PIN_AGE);
         }

@@ -24,6 +24,8 @@ public final class DiskSpace {
 
     /** Each use must leave a number of reserve units free. A unit is 1% of the disk, from 32 MiB to 1 GiB. */
     public enum Use {
+        /** The temporary file of an upload, which frees the log and the spills. It is deleted when the upload ends. */
+        UPLOADS(0),
         /** Flushes, rewrites and checkpoints, which let the log be truncated and garbage be deleted. */
         STORAGE(1),
         /** New changes from senders. */
@@ -99,7 +101,7 @@ public final class DiskSpace {
                             byteCount,
                             freeBytes,
                             use.unitCount * reserveUnitBytes,
-                            use == Use.STORAGE ? "" : " and for uploads"));
+                            use == Use.BUFFER_SPILLS ? " and for uploads" : ""));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.storage.checkpoint;
 
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.SourceObjects;
@@ -74,7 +75,12 @@ final class CheckpointChain {
     }
 
     /** Uploads the objects of a cut whose flushes have been prepared. */
-    void appendCut(List<TableCut> cuts, long horizon, long newWatermark, long newLastChangeTimestamp)
+    void appendCut(
+            List<TableCut> cuts,
+            List<TableSchema> emptyTables,
+            long horizon,
+            long newWatermark,
+            long newLastChangeTimestamp)
             throws IOException {
         if (incompleteBase == null && needsNewBase(horizon)) {
             incompleteBase = new IncompleteBase(term.getNextNumber());
@@ -88,15 +94,10 @@ final class CheckpointChain {
             DeletionObjectWriter writer = new DeletionObjectWriter(output, horizon, watermark);
             for (TableCut cut : cuts) {
                 ListedTable table = cut.describeTable();
-                tablesById.put(cut.schema().id(), table);
                 writer.writeIncrement(cut, table.files());
-                Listing.Entry entry = watermark.isEmpty()
-                        ? null
-                        : table.describeChanges(previousTables.get(cut.schema().id()));
-                if (entry != null) {
-                    entries.add(entry);
-                }
+                addTable(table, previousTables, entries);
             }
+            emptyTables.forEach(schema -> addTable(ListedTable.createEmpty(schema), previousTables, entries));
             long byteCount = output.getPosition()
                     + entries.stream().mapToLong(Listing.Entry::estimateBytes).sum();
             incrementBytes += byteCount;
@@ -114,6 +115,16 @@ final class CheckpointChain {
         }
         watermark = OptionalLong.of(newWatermark);
         lastChangeTimestamp = newLastChangeTimestamp;
+    }
+
+    private void addTable(ListedTable table, Map<Integer, ListedTable> previousTables, List<Listing.Entry> entries) {
+        tablesById.put(table.schema().id(), table);
+        Listing.Entry entry = watermark.isEmpty()
+                ? null
+                : table.describeChanges(previousTables.get(table.schema().id()));
+        if (entry != null) {
+            entries.add(entry);
+        }
     }
 
     /** A base has the rows that are deleted at the horizon, so it replaces only objects without a later timestamp. */

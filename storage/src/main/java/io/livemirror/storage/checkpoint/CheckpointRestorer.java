@@ -12,6 +12,7 @@ import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.TableCorruption;
+import io.livemirror.storage.snapshot.TableEpoch;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +46,11 @@ final class CheckpointRestorer {
         manifest.droppedTableIds().forEach(tables::removeTable);
 
         for (CheckpointState.Table table : state.getTables()) {
-            TableStore defined = tables.defineTable(table.getSchema());
+            tables.defineTable(table.getSchema());
+            if (table.entry.nextRowId() == 0 && table.entry.epochs().equals(List.of(TableEpoch.INITIAL))) {
+                continue;
+            }
+            TableStore defined = Objects.requireNonNull(tables.openTable(table.entry.id()));
             if (table.getSchema().version() > 1) {
                 tables.retainDefinitions(defined);
             }

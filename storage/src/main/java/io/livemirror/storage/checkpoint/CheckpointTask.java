@@ -1,7 +1,9 @@
 package io.livemirror.storage.checkpoint;
 
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.maintenance.FileWriteTask;
 import io.livemirror.storage.maintenance.MaintenanceContext;
+import io.livemirror.storage.maintenance.PackWriter;
 import io.livemirror.storage.maintenance.Task;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
@@ -30,6 +32,7 @@ final class CheckpointTask implements Task {
     private final long firstRetainedNumber;
     private final List<Integer> droppedTableIds;
     private final List<TableCut> cuts;
+    private final List<TableSchema> emptyTables;
     private final List<FileWriteTask> flushes;
     private final CheckpointChain chain;
     private @Nullable ObjectName name;
@@ -64,6 +67,7 @@ final class CheckpointTask implements Task {
                         term,
                         movedFilesByTableId.getOrDefault(table.getId(), List.of())))
                 .toList();
+        emptyTables = tables.listEmptyTables();
         flushes = cuts.stream().flatMap(cut -> cut.flushes().stream()).toList();
     }
 
@@ -78,7 +82,7 @@ final class CheckpointTask implements Task {
     @Override
     public void prepare() throws IOException {
         PackWriter.prepareFlushes(objects, term, flushes);
-        chain.appendCut(cuts, horizon, watermark, lastCommitTimestamp);
+        chain.appendCut(cuts, emptyTables, horizon, watermark, lastCommitTimestamp);
         closeSnapshots();
         uploadLogPosition();
         Manifest manifest = new Manifest(

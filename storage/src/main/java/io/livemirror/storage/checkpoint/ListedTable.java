@@ -18,6 +18,12 @@ record ListedTable(
         RowGroupList files,
         List<RangeObject> runs,
         @Nullable ObjectName corruptObject) {
+    private static final List<TableEpoch> INITIAL_EPOCHS = List.of(TableEpoch.INITIAL);
+
+    static ListedTable createEmpty(TableSchema schema) {
+        return new ListedTable(schema, 0, INITIAL_EPOCHS, RowGroupList.EMPTY, List.of(), null);
+    }
+
     /** Returns the entry that turns {@code previous} into this table, or null if they are equal. */
     Listing.@Nullable Entry describeChanges(@Nullable ListedTable previous) {
         if (previous == null) {

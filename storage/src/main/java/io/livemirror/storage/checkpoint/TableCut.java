@@ -51,7 +51,7 @@ record TableCut(
         pending.sort(RowGroupList.ORDER);
         List<FileWriteTask> flushes = new ArrayList<>();
         if (!pending.isEmpty()) {
-            new FilePlanner(table, context.configuration(), context.snapshots().getHorizon())
+            FilePlanner.createPlanner(context, table, false)
                     .planFlushes(pending)
                     .forEach(sources -> flushes.add(new FileWriteTask(context, table, sources, role, term)));
         }

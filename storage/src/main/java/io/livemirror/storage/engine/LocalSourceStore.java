@@ -32,10 +32,11 @@ import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the tables, the maintenance and the checkpoints of one source. */
@@ -86,10 +87,9 @@ final class LocalSourceStore implements SourceStore {
     public void defineTable(TableSchema schema) {
         TableStore table = tables.findTable(schema.id());
         KeyCoder previousCoder = table == null ? null : table.getVersion().keyCoder();
-        TableStore defined = tables.defineTable(schema);
-        if (previousCoder != null
-                && !previousCoder.hasSameFormat(defined.getVersion().keyCoder())) {
-            rebuildIndex(defined);
+        tables.defineTable(schema);
+        if (table != null && !table.getVersion().keyCoder().hasSameFormat(Objects.requireNonNull(previousCoder))) {
+            rebuildIndex(table);
         }
     }
 
@@ -105,8 +105,7 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public @Nullable TableSchema findSchema(int tableId) {
-        TableStore table = tables.findTable(tableId);
-        return table == null || table.isDropped() ? null : table.getSchema();
+        return tables.findSchema(tableId);
     }
 
     @Override
@@ -116,10 +115,15 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public void dropTablesExcept(Set<Integer> tableIds) {
-        tables.getTables().stream()
-                .map(TableStore::getId)
-                .filter(tableId -> !tableIds.contains(tableId))
-                .forEach(tables::dropTable);
+        listTableIds().stream().filter(tableId -> !tableIds.contains(tableId)).forEach(tables::dropTable);
+    }
+
+    /** Thread-safe. It lists the empty tables first, because a table can get its store meanwhile. */
+    private Set<Integer> listTableIds() {
+        Set<Integer> tableIds = new TreeSet<>();
+        tables.listEmptyTables().forEach(schema -> tableIds.add(schema.id()));
+        tables.getTables().forEach(table -> tableIds.add(table.getId()));
+        return tableIds;
     }
 
     @Override
@@ -310,18 +314,17 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public List<TableStatistics> getTableStatistics() {
-        return tables.getTables().stream()
-                .filter(table -> !table.isDropped())
-                .map(TableStore::computeStatistics)
-                .toList();
+        return getTableStatistics(listTableIds());
     }
 
     @Override
     public List<TableStatistics> getTableStatistics(Set<Integer> tableIds) {
         return tableIds.stream()
-                .flatMap(id -> Stream.ofNullable(tables.findTable(id)))
-                .filter(table -> !table.isDropped())
-                .map(TableStore::computeStatistics)
+                .filter(tableId -> tables.findSchema(tableId) != null)
+                .map(tableId -> {
+                    TableStore table = tables.findTable(tableId);
+                    return table == null ? TableStatistics.createEmpty(tableId) : table.computeStatistics();
+                })
                 .toList();
     }
 

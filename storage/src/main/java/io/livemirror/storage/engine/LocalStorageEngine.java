@@ -144,6 +144,11 @@ public final class LocalStorageEngine implements StorageEngine {
     }
 
     @Override
+    public boolean hasExcessPinnedMemory() {
+        return budget.isRetiredOverLimit();
+    }
+
+    @Override
     public void close() {
         spillDirectory.close();
         budget.close();

@@ -1,9 +1,11 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.io.DiskSpace;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
+import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,16 +36,30 @@ public final class FilePlanner {
     private final RowGroupList groups;
     private final StorageConfiguration configuration;
     private final long horizon;
+    private final long maxFileBytes;
     private final Int2ObjectHashMap<Input> inputsByIndex = new Int2ObjectHashMap<>();
 
     /** A row group, with what a file written now would keep of it. */
     private record Input(RowGroup group, int keptRowCount, long keptBytes, boolean isAvailable) {}
 
     public FilePlanner(TableStore table, StorageConfiguration configuration, long horizon) {
+        this(table, configuration, horizon, MAX_FILE_BYTES);
+    }
+
+    private FilePlanner(TableStore table, StorageConfiguration configuration, long horizon, long maxFileBytes) {
+        this.maxFileBytes = maxFileBytes;
         this.table = table;
         this.configuration = configuration;
         this.horizon = horizon;
         groups = table.getVersion().groups();
+    }
+
+    /** Plans files at the horizon. A local file stays small, so that its upload needs little of a disk that it has filled. */
+    public static FilePlanner createPlanner(SourceContext context, TableStore table, boolean isLocal) {
+        long diskBytes = context.objects().getSpillSpace().getAvailableBytes(DiskSpace.Use.UPLOADS);
+        long maxBytes = isLocal ? MAX_BLOCK_BYTES : Math.clamp(diskBytes / 2, MAX_BLOCK_BYTES, MAX_FILE_BYTES);
+        return new FilePlanner(
+                table, context.configuration(), context.snapshots().getHorizon(), maxBytes);
     }
 
     private Input getInput(int index) {
@@ -197,7 +213,7 @@ public final class FilePlanner {
             Input next = getInput(end);
             long rowCount = keptRowCount + next.keptRowCount;
             long maxBytes = Math.clamp(
-                    MAX_BLOCK_BYTES * rowCount / EncodedColumn.BLOCK_ROW_COUNT, MAX_BLOCK_BYTES, MAX_FILE_BYTES);
+                    MAX_BLOCK_BYTES * rowCount / EncodedColumn.BLOCK_ROW_COUNT, MAX_BLOCK_BYTES, maxFileBytes);
             return rowCount <= configuration.maxFileRowCount()
                     && keptBytes + next.keptBytes <= maxBytes
                     && next.isAvailable

@@ -118,7 +118,7 @@ public final class FileWriteTask extends RowGroupReplacement {
             throws IOException {
         SourceObjects objects = context.objects();
         try (ObjectOutput output =
-                objects.createOutput(term == null ? DiskSpace.Use.BUFFER_SPILLS : DiskSpace.Use.STORAGE)) {
+                objects.createOutput(term == null ? DiskSpace.Use.BUFFER_SPILLS : DiskSpace.Use.UPLOADS)) {
             if (!writeRows(
                     output,
                     selections.stream()

@@ -62,6 +62,7 @@ public final class MaintenanceScheduler {
     private long lastRoundNanos;
     private long roundCount;
     private long accountedHistoryBytes;
+    private long accountedRetiredBytes;
 
     private final class TableEntry {
         final TableStore table;
@@ -191,6 +192,7 @@ public final class MaintenanceScheduler {
             startBufferSpill();
         }
 
+        accountRetiredGroups(retiredGroups);
         accountHistory(historyBytes);
         startHistorySpill(nowNanos);
     }
@@ -295,7 +297,16 @@ public final class MaintenanceScheduler {
         accountedHistoryBytes = heapBytes;
     }
 
+    private void accountRetiredGroups(List<RetiredGroup> retiredGroups) {
+        long heapBytes = retiredGroups.stream()
+                .mapToLong(retired -> retired.group().estimateHeapBytes())
+                .sum();
+        source.budget().getRetiredAccount().addHeapBytes(heapBytes - accountedRetiredBytes);
+        accountedRetiredBytes = heapBytes;
+    }
+
     public void close() {
+        accountRetiredGroups(List.of());
         accountHistory(0);
     }
 }

@@ -1,6 +1,5 @@
 package io.livemirror.storage.maintenance;
 
-import io.livemirror.storage.checkpoint.PackWriter;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.UploadTerm;
 import java.io.IOException;

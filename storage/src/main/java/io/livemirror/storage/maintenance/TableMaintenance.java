@@ -1,7 +1,6 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.storage.StorageConfiguration;
-import io.livemirror.storage.checkpoint.PackWriter;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
@@ -228,12 +227,13 @@ final class TableMaintenance {
     }
 
     private @Nullable Task planFlush(List<RowGroup> pending, @Nullable UploadTerm term) {
-        List<List<RowGroup>> plans = createPlanner().planFlushes(pending, 1);
+        List<List<RowGroup>> plans =
+                FilePlanner.createPlanner(source, table, term == null).planFlushes(pending, 1);
         return plans.isEmpty() ? null : new FileWriteTask(source, table, plans.getFirst(), context.role(), term);
     }
 
     private FilePlanner createPlanner() {
-        return new FilePlanner(table, configuration, source.snapshots().getHorizon());
+        return FilePlanner.createPlanner(source, table, false);
     }
 
     /** Frees memory without the object store: on a follower whose uploader is behind, or while uploads fail. */

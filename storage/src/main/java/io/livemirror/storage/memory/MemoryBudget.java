@@ -7,6 +7,8 @@ import java.util.concurrent.Executor;
 /** The memory that all stores of a node share. Thread-safe. */
 public final class MemoryBudget implements AutoCloseable {
     private static final int HISTORY_LIMIT_DIVISOR = 8;
+    /** The replaced row groups that pins keep may take this fraction of the heap, and of twice the limit. */
+    private static final int RETIRED_LIMIT_DIVISOR = 8;
     /** The incomplete blocks of write buffers are on the heap, and with large values they are nearly all of a buffer. */
     private static final int BUFFER_HEAP_LIMIT_DIVISOR = 5;
 
@@ -26,6 +28,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final long limitBytes;
     private final long bufferHeapLimitBytes;
     private final long historyLimitBytes;
+    private final long retiredLimitBytes;
     private final PagePool pages;
     private final BufferPool bufferPool;
     private final MemoryAccount bufferAccount;
@@ -33,6 +36,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final MemoryAccount indexAccount;
     private final MemoryAccount historyAccount;
     private final MemoryAccount recordAccount;
+    private final MemoryAccount retiredAccount;
 
     /** How much of the budget is in use. Each level adds to the responses of the previous one. */
     public enum Pressure {
@@ -60,6 +64,8 @@ public final class MemoryBudget implements AutoCloseable {
         indexAccount = new MemoryAccount(pages);
         historyAccount = new MemoryAccount(pages);
         recordAccount = new MemoryAccount(pages);
+        retiredAccount = new MemoryAccount(pages);
+        retiredLimitBytes = Math.min(2 * limitBytes, Runtime.getRuntime().maxMemory()) / RETIRED_LIMIT_DIVISOR;
         bufferPool = new BufferPool(limitBytes, this::computeBufferPoolBytes);
     }
 
@@ -82,6 +88,15 @@ public final class MemoryBudget implements AutoCloseable {
     /** Counts the records that have been read from row copies. They take up to half of the limit of history. */
     public MemoryAccount getRecordAccount() {
         return recordAccount;
+    }
+
+    /** Counts the bitmaps and objects of the replaced row groups that pins keep. */
+    public MemoryAccount getRetiredAccount() {
+        return retiredAccount;
+    }
+
+    public boolean isRetiredOverLimit() {
+        return retiredAccount.getUsedBytes() > retiredLimitBytes;
     }
 
     public boolean hasRoomForRecords() {

@@ -138,7 +138,8 @@ public final class ObjectOutput extends OutputStream {
         }
         MemorySegment content = buffer.asSlice(0, bufferedBytes);
         updateChecksum();
-        directory.checkRoomForFile(bufferedBytes, use);
+        directory.checkRoomForFile(
+                bufferedBytes, isRetained && use == DiskSpace.Use.UPLOADS ? DiskSpace.Use.STORAGE : use);
         if (isRetained) {
             file.writePaced(flushedBytes, content);
         } else {

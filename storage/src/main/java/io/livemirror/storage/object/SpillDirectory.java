@@ -38,7 +38,7 @@ public final class SpillDirectory implements AutoCloseable {
     }
 
     public ObjectOutput createOutput() {
-        return createOutput(DiskSpace.Use.STORAGE);
+        return createOutput(DiskSpace.Use.UPLOADS);
     }
 
     ObjectOutput createOutput(DiskSpace.Use use) {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowGroup {
     private static final AtomicLong NEXT_ID = new AtomicLong(1);
+    /** The objects of a row group and of its open file. */
+    private static final int FIXED_HEAP_BYTES = 2048;
 
     private final long id = NEXT_ID.getAndIncrement();
     private final long firstRowId;
@@ -328,6 +330,11 @@ public final class RowGroup {
     /** Returns the size of {@code rowCount} average rows. */
     public long estimateBytes(int rowCount) {
         return data.getByteSize() * rowCount / Math.max(1, data.getRowCount());
+    }
+
+    /** Returns the heap that the row group takes besides its values, its history and its file's footer. */
+    public long estimateHeapBytes() {
+        return FIXED_HEAP_BYTES + (long) Long.BYTES * liveBits.length;
     }
 
     /** Returns the number of the first source version that has this row group. */

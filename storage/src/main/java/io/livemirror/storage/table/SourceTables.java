@@ -24,6 +24,9 @@ public final class SourceTables {
     private final SourceContext context;
     private final DefinitionRetention retention;
     private final Map<Integer, TableStore> tablesById = new ConcurrentHashMap<>();
+    /** The tables that have had no change. A store takes kilobytes, and most sources write few of many tables. */
+    private final Map<Integer, TableSchema> emptySchemasById = new ConcurrentHashMap<>();
+
     private final AtomicLong anomalyCount = new AtomicLong();
     private final AtomicLong fileBytes = new AtomicLong();
     private final List<TableStore> changedTables = new ArrayList<>();
@@ -36,6 +39,19 @@ public final class SourceTables {
     public SourceTables(SourceContext context) {
         this.context = context;
         retention = new DefinitionRetention(context.clock());
+    }
+
+    /** Returns the tables that have had no change, and so have no store. Thread-safe. */
+    public List<TableSchema> listEmptyTables() {
+        return List.copyOf(emptySchemasById.values());
+    }
+
+    /** Returns null for a table that is undefined or dropped. Thread-safe. */
+    public @Nullable TableSchema findSchema(int tableId) {
+        // Read first: a table gets its store before it leaves this map.
+        TableSchema emptySchema = emptySchemasById.get(tableId);
+        TableStore table = tablesById.get(tableId);
+        return table == null ? emptySchema : table.isDropped() ? null : table.getSchema();
     }
 
     /** Thread-safe. */
@@ -82,22 +98,40 @@ public final class SourceTables {
         lastCommitTimestamp = restoredCommitTimestamp;
     }
 
-    public TableStore defineTable(TableSchema schema) {
+    public void defineTable(TableSchema schema) {
         TableStore table = tablesById.get(schema.id());
+        TableSchema previous = table == null ? emptySchemasById.get(schema.id()) : table.getSchema();
+        if (previous != null && !replacesSchema(schema, previous)) {
+            return;
+        }
         if (table == null) {
-            table = new TableStore(context, SchemaInterner.internSchema(schema), fileBytes);
+            emptySchemasById.put(schema.id(), SchemaInterner.internSchema(schema));
+            return;
+        }
+        if (losesStoredValues(table.getSchema(), schema)) {
+            retainDefinitions(table);
+        }
+        table.alterSchema(SchemaInterner.internSchema(schema));
+        markChanged(table);
+    }
+
+    private static boolean replacesSchema(TableSchema next, TableSchema previous) {
+        return next.version() > previous.version()
+                || (next.version() == previous.version()
+                        && next.comparesKeysByValue()
+                        && !previous.comparesKeysByValue());
+    }
+
+    /** Returns the store of a defined table, which it creates for an empty one, or else null. */
+    public @Nullable TableStore openTable(int tableId) {
+        TableStore table = tablesById.get(tableId);
+        TableSchema schema = table == null ? emptySchemasById.get(tableId) : null;
+        if (schema != null) {
+            table = new TableStore(context, schema, fileBytes);
             markChanged(table);
-            tablesById.put(schema.id(), table);
+            tablesById.put(tableId, table);
             tables = List.copyOf(tablesById.values());
-        } else if (schema.version() > table.getSchema().version()
-                || (schema.version() == table.getSchema().version()
-                        && schema.comparesKeysByValue()
-                        && !table.getSchema().comparesKeysByValue())) {
-            if (losesStoredValues(table.getSchema(), schema)) {
-                retainDefinitions(table);
-            }
-            table.alterSchema(SchemaInterner.internSchema(schema));
-            markChanged(table);
+            emptySchemasById.remove(tableId);
         }
         return table;
     }
@@ -122,7 +156,7 @@ public final class SourceTables {
 
     /** Marks a table as dropped. {@link #expireDefinitions} removes it. */
     public void dropTable(int tableId) {
-        TableStore table = tablesById.get(tableId);
+        TableStore table = openTable(tableId);
         if (table == null || context.snapshots().getCorruptions().containsKey(tableId)) {
             removeTable(tableId);
         } else {
@@ -245,7 +279,7 @@ public final class SourceTables {
     }
 
     private TableStore getTable(TableSchema schema) {
-        TableStore table = tablesById.get(schema.id());
+        TableStore table = openTable(schema.id());
         if (table == null || table.getSchema().version() != schema.version()) {
             throw new IllegalStateException(
                     "changes have version=%d of tableId=%d, which is not defined for sourceId=%d"
@@ -258,6 +292,7 @@ public final class SourceTables {
         context.snapshots().refusePins();
         tables.forEach(table -> table.close(Long.MAX_VALUE));
         tablesById.clear();
+        emptySchemasById.clear();
         tables = List.of();
         context.snapshots().releaseUnpinnedParts();
     }

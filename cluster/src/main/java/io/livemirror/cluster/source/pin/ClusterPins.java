@@ -204,6 +204,10 @@ public final class ClusterPins implements MessageReceiver {
         return durableTimestamps;
     }
 
+    public boolean hasExcessPinnedMemory() {
+        return storage.hasExcessPinnedMemory();
+    }
+
     /** Gives up the oldest snapshot that this node has held for {@code minAge}, and returns its timestamp. */
     public synchronized OptionalLong revokeOldestPin(Duration minAge) {
         OptionalLong oldest = listPins().stream()

@@ -1,6 +1,5 @@
-package io.livemirror.storage.checkpoint;
+package io.livemirror.storage.maintenance;
 
-import io.livemirror.storage.maintenance.FileWriteTask;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.RangeObject;
@@ -12,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 
-/** Uploads the small data files of a checkpoint together, so that requests follow the bytes and not the tables. */
+/** Uploads the small data files of a checkpoint or a flush together, so that requests follow the bytes and not the tables. */
 public final class PackWriter {
-    public static final long MAX_FILE_BYTES = 512 << 10;
+    static final long MAX_FILE_BYTES = 512 << 10;
 
     /** A replica fetches a pack whole, and keeps it on its disk. */
     private static final long TARGET_PACK_BYTES = 8 << 20;
