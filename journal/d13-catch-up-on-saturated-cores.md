@@ -3,6 +3,7 @@
 **Found by** an independent check of the promises ([finding 13](independent-check.md)).
 
 **How it showed.** The node's catch-up threads had 1.3 s of CPU time in 43 s, and its sources had no fault tolerance meanwhile.
+In one run each of `tools/repro/log/restart_on_saturated_cores.py`, release 0.3.0 was not ready after 90 s, and the fixed build was after 54 s.
 
 **Cause.** A replica replayed at nice 10 until it had caught up, which it never does if a tenth of a core is slower than the sender.
 
