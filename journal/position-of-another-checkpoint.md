@@ -4,7 +4,7 @@
 
 **How it showed.** In the simulator, a store had one checkpoint's position without its manifest, as a copy that was taken between the two
 uploads has, and a later manifest without its position, as a repair from a cache leaves. `admin recover` continued the later rows from the
-earlier sequence, so the sender's transactions were replayed on rows that already had them.
+earlier sequence, so the sender repeated transactions that those rows already had, and replay failed on their timestamps.
 
 **Cause.** Only the order of the names connected a position with its manifest.
 
