@@ -17,6 +17,10 @@ for 15 s, each source therefore writes one at once after DDL.
 Requiring a new checkpoint after every kind of DDL would let a job that only creates tables or roles starve backups, although
 an added definition changes no row at the cut.
 
+A first version also required a checkpoint after the last DDL before the backup, of any kind. A later test
+(`tools/repro/operator/backup_waits_for_an_open_transaction.py`) showed that one open transaction then stopped all backups after a
+`CREATE TABLE`. Earlier DDL now counts only through the table versions.
+
 **Test.** `CutSelectionTest`, and `tools/repro/operator/random_backups.py` on real processes.
 
 **Cost.** DDL that changes or drops a definition delays a running backup by one checkpoint. A backup times out if such DDL

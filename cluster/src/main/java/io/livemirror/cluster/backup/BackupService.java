@@ -87,7 +87,8 @@ public final class BackupService implements AutoCloseable {
     /** Starts the backup {@code backupId}, or continues to choose its cut. */
     public synchronized BackupProgress pollCut(UUID backupId) throws IOException {
         backups.computeIfAbsent(
-                backupId, _ -> new Backup(new CutSelection(backupId, storage::describeCheckpoint, holds)));
+                backupId,
+                _ -> new Backup(new CutSelection(backupId, catalogs.refresh(), storage::describeCheckpoint, holds)));
         Backup backup = renewBackup(backupId);
         Map<Integer, CheckpointReports> responses = queries.callNodes(
                 Objects.requireNonNullElse(

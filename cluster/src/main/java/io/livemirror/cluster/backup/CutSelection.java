@@ -47,11 +47,13 @@ final class CutSelection {
     private final CheckpointHolds holds;
     private final Map<Integer, CheckpointReport> firstReports = new HashMap<>();
     private final SortedMap<Integer, HeldCheckpoint> heldCheckpoints = new TreeMap<>();
-    private @Nullable Catalog previousCatalog;
+    private Catalog previousCatalog;
     /** Each checkpoint must follow this version in its log. Later versions have only added definitions. */
     private long requiredCatalogVersion;
 
-    CutSelection(UUID backupId, CheckpointReader storage, CheckpointHolds holds) {
+    /** {@code initialCatalog} precedes all reports, so what was saved before its DDL was saved before the backup. */
+    CutSelection(UUID backupId, Catalog initialCatalog, CheckpointReader storage, CheckpointHolds holds) {
+        previousCatalog = initialCatalog;
         this.backupId = backupId;
         this.storage = storage;
         this.holds = holds;
@@ -65,7 +67,7 @@ final class CutSelection {
     String addReports(Catalog catalog, Map<Integer, CheckpointReport> reports, LeaderQuery leaders) throws IOException {
         heldCheckpoints.keySet().retainAll(catalog.sources().keySet());
         String obstacle = null;
-        if (previousCatalog == null || !keepsDefinitions(previousCatalog, catalog)) {
+        if (!keepsDefinitions(previousCatalog, catalog)) {
             requiredCatalogVersion = catalog.definitionVersion();
             obstacle = "the definitions keep changing";
         }

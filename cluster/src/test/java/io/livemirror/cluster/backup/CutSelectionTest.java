@@ -37,8 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CutSelectionTest {
     private final MemoryObjectStore store = new MemoryObjectStore();
     private final CatalogService catalogs = new CatalogService(store);
-    private final CutSelection selection = new CutSelection(
-            UUID.randomUUID(), (_, name) -> new CheckpointContents(0, List.of(name)), new CheckpointHolds(store, 1));
+    private CutSelection selection;
     private final Map<Integer, CheckpointReport> reports = new HashMap<>();
     private int checkpointCount;
 
@@ -55,6 +54,7 @@ class CutSelectionTest {
         });
         writeCheckpoint(FIRST_ID, 1);
         writeCheckpoint(SECOND_ID, 1);
+        beginBackup();
     }
 
     static Stream<Consumer<CatalogEditor>> listDestructiveEdits() {
@@ -89,6 +89,14 @@ class CutSelectionTest {
     }
 
     @Test
+    void tableThatWasCreatedBeforeTheBackupDelaysNothing() throws IOException {
+        catalogs.update(editor -> putTable(editor, editor.allocateId(), 1));
+        beginBackup();
+
+        assertThat(pollCut()).isNull();
+    }
+
+    @Test
     void checkpointWithIdsThatTheCatalogLacksIsNotUsed() throws IOException {
         Catalog older = catalogs.getCatalog();
         catalogs.update(editor -> putTable(editor, editor.allocateId(), 1));
@@ -111,6 +119,14 @@ class CutSelectionTest {
         assertThat(listSequences()).containsExactly(2L, 1L);
         assertThat(new String(store.get(store.list("holds/" + FIRST_ID).getFirst()), UTF_8))
                 .endsWith(selection.listSourceCuts().getFirst().keys().getFirst());
+    }
+
+    private void beginBackup() {
+        selection = new CutSelection(
+                UUID.randomUUID(),
+                catalogs.getCatalog(),
+                (_, name) -> new CheckpointContents(0, List.of(name)),
+                new CheckpointHolds(store, 1));
     }
 
     private String pollCut() throws IOException {
