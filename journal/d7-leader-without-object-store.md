@@ -15,11 +15,14 @@ new leader restarts the source's connector, so a failure counts only after 30 s,
 is cleared by a checkpoint, or by a listing of the store. A store can allow reads and refuse writes, so the wait for that listing doubles
 from 5 to 160 s.
 
+The simulator's log pressure then found a second form. A new uploader starts no checkpoint until it has read the previous one, so without
+the store nothing failed and nothing moved. `CheckpointCoordinator` now reports that read's error as the checkpoint's.
+
 A flag that merely expires was rejected: in an outage of the whole store, the leadership would alternate for as long as it lasts.
 
 ## Test
 
-`FullLogTest.leaderWithoutTheObjectStoreIsReplaced`, and the simulator's log pressure.
+`FullLogTest.leaderWithoutTheObjectStoreIsReplaced` and `newLeaderThatCannotReadTheLastCheckpointIsReplaced`, and the simulator's log pressure.
 
 ## Cost
 

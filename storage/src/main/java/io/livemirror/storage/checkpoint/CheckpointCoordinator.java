@@ -66,6 +66,9 @@ public final class CheckpointCoordinator {
     private @Nullable ObjectName unreadableName;
 
     private volatile @Nullable Committed committed;
+    /** The error of the object store that ended the last read of a manifest. */
+    private @Nullable IOException readFailure;
+
     private boolean needsNewBase;
     private boolean isWriting;
     private boolean isReading;
@@ -149,6 +152,10 @@ public final class CheckpointCoordinator {
 
     public boolean startCheckpoint() {
         UploadTerm term = role.findActiveTerm();
+        if (term == null && role.getTermNumber() != 0 && readFailure != null) {
+            // A new uploader writes nothing until it has read its predecessor's checkpoint.
+            listener.onCheckpointFailed(role.getTermNumber(), readFailure);
+        }
         if (term == null || isWriting) {
             return false;
         }
@@ -235,6 +242,7 @@ public final class CheckpointCoordinator {
 
     private void finishRead(ObjectName name, @Nullable Exception failure) {
         isReading = false;
+        readFailure = failure instanceof IOException cause && !(cause instanceof NoSuchFileException) ? cause : null;
         if (failure instanceof UnreadableFileException error) {
             source.objects().recordDamage(error);
             unreadableName = name.equals(unreadName) ? source.objects().parseKey(error.getFileName()) : null;

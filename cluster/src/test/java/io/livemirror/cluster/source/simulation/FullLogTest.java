@@ -176,6 +176,25 @@ class FullLogTest {
         cluster.checkConvergence();
     }
 
+    @Test
+    void newLeaderThatCannotReadTheLastCheckpointIsReplaced() {
+        BulkSender sender = new BulkSender(cluster, false);
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+        cluster.waitUntil("the source has a leader", cluster::isSettled);
+        scheduler.runFor(3 * Scheduler.SECOND);
+        cluster.getNode(2).objectStore.isUnreachable = true;
+        sender.addTransaction(BulkSender.ROW_BYTES);
+        scheduler.runFor(5 * Scheduler.SECOND);
+        cluster.moveSource(sender.sourceId, List.of(2, 1, 3));
+        cluster.waitUntil("node 2 leads", cluster::isSettled);
+
+        for (int count = 0; count < 30; count++) {
+            sender.addTransaction(budgetBytes / 20);
+        }
+        sender.waitForResult();
+        assertThat(sender.isSaved()).isTrue();
+    }
+
     private ReplicatedLog getLog(int nodeId) {
         return cluster.getNode(nodeId).process.sourceNode.getLog();
     }
