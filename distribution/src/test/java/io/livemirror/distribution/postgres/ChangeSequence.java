@@ -71,22 +71,20 @@ final class ChangeSequence {
 
     void finishMigrations(List<Connection> shards) throws SQLException {
         for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
-            while (nextScriptIndexes[shardIndex] < scripts.size()) {
-                executeTransaction(shards, shardIndex, takeScript(shardIndex));
-            }
+            finishMigrations(shards, shardIndex);
         }
     }
 
-    /** Prepares a migrated sequence for {@link #runBurst}. */
+    /** Prepares a migrated sequence for {@link #runBurst}. A column that other shards have is replaced by a fill instead. */
     void addBurstColumn(List<Connection> shards) throws SQLException {
         scripts.add(generator.generateBurstColumn());
-        finishMigrations(shards);
+        finishMigrations(shards, 0);
     }
 
-    /** Runs, on a migrated sequence, steps that undo each other in the catalog and have changes of rows between them. */
+    /** Runs, on the first shard, steps that undo each other in the catalog and have changes of rows between them. */
     void runBurst(List<Connection> shards) throws SQLException {
         scripts.addAll(generator.generateBurst(formatChanges(12)));
-        finishMigrations(shards);
+        finishMigrations(shards, 0);
     }
 
     /** Removes a partition or a column on a shard that then fails over to a standby without that change. */
@@ -110,6 +108,12 @@ final class ChangeSequence {
     boolean hasIntroduced(int shardIndex, String name) {
         return scripts.subList(0, nextScriptIndexes[shardIndex]).stream()
                 .anyMatch(Pattern.compile("\\b" + name + "\\b").asPredicate());
+    }
+
+    private void finishMigrations(List<Connection> shards, int shardIndex) throws SQLException {
+        while (nextScriptIndexes[shardIndex] < scripts.size()) {
+            executeTransaction(shards, shardIndex, takeScript(shardIndex));
+        }
     }
 
     private String takeScript(int shardIndex) {

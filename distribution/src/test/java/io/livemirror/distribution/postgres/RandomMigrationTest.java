@@ -159,6 +159,8 @@ class RandomMigrationTest {
             runOnSequences(false, (sequence, shards, _) -> sequence.runBurst(shards));
             standby.setSynchronous(false);
             runOnSequences(true, RandomMigrationTest::checkAfterLoads);
+            runOnSequences(false, (sequence, shards, _) -> sequence.finishMigrations(shards));
+            runOnSequences(true, RandomMigrationTest::checkAfterLoads);
             sampler.stopSampling();
             sampler.checkAnswers(this::reportFailure, outcomeCounts);
             failOverAfterLostDdl(standby);
