@@ -101,7 +101,7 @@ class RandomViewTest extends MirrorTestBase {
                             .replace("{p}", "p" + round)
                             .replace("{s}", "s" + round)
                             .replace("{v}", inner));
-            expectedRowsByQuery.put("TABLE " + view, queryMirror(shard, "TABLE " + view));
+            expectedRowsByQuery.put("TABLE " + view, queryAfterLoad("TABLE " + view));
         }
         Set<String> addedColumns = new HashSet<>();
         for (int step = 0; step < STEP_COUNT; step++) {
@@ -109,7 +109,7 @@ class RandomViewTest extends MirrorTestBase {
             alterTable(table, columnsByTable.get(table), addedColumns, isSourceAltered);
             for (Map.Entry<String, List<String>> view : expectedRowsByQuery.entrySet()) {
                 try {
-                    assertThat(queryMirror(shard, view.getKey()))
+                    assertThat(queryAfterLoad(view.getKey()))
                             .as("%s after %s", view.getKey(), history)
                             .containsExactlyInAnyOrderElementsOf(view.getValue());
                     answerCount++;
@@ -120,6 +120,20 @@ class RandomViewTest extends MirrorTestBase {
                     assertThat((Throwable) exception).as("%s", history).hasMessageContaining("CREATE OR REPLACE VIEW");
                     refusalCount++;
                 }
+            }
+        }
+    }
+
+    /** Adding a column on the mirror that it had dropped, and that the source has, reloads the table. */
+    private List<String> queryAfterLoad(String query) throws Exception {
+        for (int attemptCount = 0; ; attemptCount++) {
+            try {
+                return queryMirror(shard, query);
+            } catch (SQLException exception) {
+                if (!exception.getMessage().contains("is incomplete") || attemptCount == 1000) {
+                    throw exception;
+                }
+                Thread.sleep(50);
             }
         }
     }
