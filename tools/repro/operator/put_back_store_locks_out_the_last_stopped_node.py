@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""After a copy of the object store is put back, every node must start, whatever the order in which they stopped and start.
+
+Node 3 stops last, after one more DDL statement, and starts after nodes 1 and 2 accept SQL.
+--control starts all at once.
+"""
+
+import shutil
+import signal
+
+from procedures import IS_CONTROL
+
+from cluster import run_main
+from fault_cluster import create_fault_cluster, poll_until
+
+
+def main() -> tuple[bool, str]:
+    with create_fault_cluster() as cluster:
+        cluster.memory = "1g"
+        source, = cluster.start_cluster()
+        source.insert_rows(1000, 1000)
+        source.ingest.kill()
+        shutil.copytree(cluster.object_directory, cluster.directory / "copy")
+        cluster.kill_nodes(1, 2, signal_number=signal.SIGTERM)
+        cluster.execute_sql(3, "CREATE ROLE later")
+        cluster.kill_nodes(3, signal_number=signal.SIGTERM)
+        cluster.object_directory = cluster.directory / "copy"
+        cluster.start_nodes(1, 2)
+        if not IS_CONTROL:
+            cluster.wait_for_sql(1, 2)
+        cluster.start_nodes(3)
+        has_passed = poll_until(lambda: cluster.execute_sql(3, "SELECT 1"), 30)
+        return has_passed, f"status={cluster.processes[3].poll()} {(cluster.directory / 'node-3.log').read_text().splitlines()[-1]}"
+
+
+run_main("put_back_store_locks_out_the_last_stopped_node", main)
