@@ -18,11 +18,16 @@ heap, and was charged nothing.
 - The node still ran out of heap in the second script. A histogram showed 500,000 column vectors: a batch with one row in each of 300 tables
   of 200 columns declares 480 KB and decodes to 8 MB, and each paused source held one. Validation and replay now decode 2,048 columns at
   a time (`TableSequence`). The rest was the files' footers; see [E9](e9-unbudgeted-file-metadata.md).
+- Replay then waited for one synced object per table. While memory is short, the small flushes of up to 32 tables now share a pack.
 - A shortage of heap no longer makes index runs smaller, which frees none.
+
+**Still open.** In `wide_tables_exhaust_heap.py` the node no longer stops, but it saved only 2 to 8 of each source's 10 transactions in the
+script's 90 s, on four cores of a busy machine. Each of the 36,000 rows needs a flush that also rewrites its table's previous file of 200
+columns. Profiles showed synced uploads, then `isOverloaded` visiting every table, and both were reduced without a measurable gain. Leaving the
+previous file out of a flush while memory is short has not been tried.
 
 **Rejected.** Smaller first arrays: kernels need 64 spare elements, so that saves under half and bounds nothing.
 
 **Tests.** `ManyTablesMemoryTest` and `TableSequenceTest`.
 
-**Cost.** An append sums its columns' array lengths. Writes to more columns than fit the heap's share wait for flushes, which write one small
-file per table.
+**Cost.** An append sums its columns' array lengths. Writes to more columns than fit the heap's share wait for flushes.

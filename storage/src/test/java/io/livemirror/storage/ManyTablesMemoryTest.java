@@ -50,6 +50,7 @@ class ManyTablesMemoryTest extends ReplicaPairTest {
         assertThat(pair.follower.getStore().isOverloaded()).isTrue();
         pair.finishWork(Duration.ofMillis(100));
         pair.finishWork(Duration.ofMillis(100));
+        assertThat(pair.objectStore.listKeys("")).hasSizeBetween(1, 4);
         for (TestReplica replica : pair.replicas) {
             assertThat(replica.getStore().isOverloaded()).isFalse();
             try (SnapshotPin pin = pair.pinSnapshot(replica, timestamp)) {

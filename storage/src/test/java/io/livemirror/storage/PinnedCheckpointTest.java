@@ -17,7 +17,9 @@ class PinnedCheckpointTest extends ReplicaPairTest {
 
     @Test
     void keepsAPinnedCheckpointWhileAnOlderJobIsUnfinished() throws IOException {
-        pair.insertKeys(IntStream.range(0, 2 * ReplicaPair.RUN_ROW_COUNT));
+        pair.insertKeys(IntStream.range(0, 100));
+        pair.commitCheckpoint();
+        pair.insertKeys(IntStream.range(100, 2 * ReplicaPair.RUN_ROW_COUNT));
         pair.advanceHorizons();
         long[] pinned = {0};
         pair.objectStore.setPutListener(key -> {

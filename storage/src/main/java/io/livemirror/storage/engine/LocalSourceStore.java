@@ -230,8 +230,16 @@ final class LocalSourceStore implements SourceStore {
             // Each store that went on would add another step's rows, and the buffers' owners need no log to free them.
             return true;
         }
+        long maxSealedBytes = context.configuration().memoryLimitBytes() / 4;
+        if (pressure == Pressure.HIGH && context.budget().getUsage().writeBufferBytes() <= maxSealedBytes) {
+            // Replay asks after each step of maintenance, so the usual answer must not visit every table.
+            return false;
+        }
         long sealedBytes = 0;
         for (TableStore table : tables.getTables()) {
+            if (table.getTracker().getTotals().localGroups().getSize() == 0) {
+                continue;
+            }
             for (RowGroup group : table.getTracker().listLocalGroups()) {
                 if (group.isInMemory() && pressure == Pressure.EXHAUSTED) {
                     return true;
@@ -241,7 +249,7 @@ final class LocalSourceStore implements SourceStore {
                         : 0;
             }
         }
-        return sealedBytes > context.configuration().memoryLimitBytes() / 4;
+        return sealedBytes > maxSealedBytes;
     }
 
     @Override

@@ -43,6 +43,11 @@ public final class FileWriteTask extends RowGroupReplacement {
         isRewrite = sources.stream().noneMatch(RowGroup::isInMemory);
     }
 
+    @Nullable
+    UploadTerm getTerm() {
+        return term;
+    }
+
     /** Returns the size of the rows that the file will have, as they are stored now. */
     public long estimateBytes() {
         long byteCount = 0;

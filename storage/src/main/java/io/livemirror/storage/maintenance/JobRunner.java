@@ -2,13 +2,16 @@ package io.livemirror.storage.maintenance;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.io.IoClass;
+import io.livemirror.storage.object.UploadTerm;
 import io.livemirror.storage.snapshot.Pin;
 import io.livemirror.storage.table.SourceContext;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -112,10 +115,37 @@ public final class JobRunner {
         return number;
     }
 
+    /** The small flushes of a batch share their upload, and its failure. */
+    private void uploadPacks(Job job) {
+        Map<UploadTerm, List<Submission>> flushesByTerm = new LinkedHashMap<>();
+        for (Submission submission : job.submissions) {
+            if (submission.task instanceof FileWriteTask flush && flush.getTerm() != null) {
+                flushesByTerm
+                        .computeIfAbsent(flush.getTerm(), _ -> new ArrayList<>())
+                        .add(submission);
+            }
+        }
+        flushesByTerm.forEach((term, flushes) -> {
+            try {
+                IoClass.MAINTENANCE.runAction(() -> PackWriter.uploadPacks(
+                        context.objects(),
+                        term,
+                        flushes.stream()
+                                .map(flush -> (FileWriteTask) flush.task)
+                                .toList()));
+            } catch (Throwable e) {
+                flushes.forEach(flush -> flush.failure = e);
+            }
+        });
+    }
+
     private void prepareJob(Job job) {
+        if (job.submissions.size() > 1 && !isClosed) {
+            uploadPacks(job);
+        }
         for (Submission submission : job.submissions) {
             try {
-                if (!isClosed) {
+                if (!isClosed && submission.failure == null) {
                     IoClass.MAINTENANCE.runAction(submission.task::prepare);
                 }
             } catch (Throwable e) {

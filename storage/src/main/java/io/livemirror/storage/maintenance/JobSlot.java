@@ -44,6 +44,12 @@ final class JobSlot {
         }
     }
 
+    /** Submits a small flush, which can share a pack with those of other tables. */
+    void submitBatchedFlush(FileWriteTask flush) {
+        isRunning = true;
+        context.jobs().submitBatchedTask(flush, this::finishJob);
+    }
+
     private void finishJob(@Nullable Exception failure) {
         isRunning = false;
         hasFailed = failure != null;

@@ -25,13 +25,18 @@ public final class PackWriter {
     /** Prepares all {@code flushes}. */
     public static void prepareFlushes(SourceObjects objects, UploadTerm term, List<FileWriteTask> flushes)
             throws IOException {
+        uploadPacks(objects, term, flushes);
+        for (FileWriteTask flush : flushes) {
+            flush.prepare();
+        }
+    }
+
+    /** Uploads the files of the small ones of {@code flushes}, which must still be prepared. */
+    static void uploadPacks(SourceObjects objects, UploadTerm term, List<FileWriteTask> flushes) throws IOException {
         Queue<FileWriteTask> smallFlushes = new ArrayDeque<>(flushes);
         smallFlushes.removeIf(flush -> flush.estimateBytes() > MAX_FILE_BYTES);
         while (smallFlushes.size() > 1) {
             uploadPack(objects, term, smallFlushes);
-        }
-        for (FileWriteTask flush : flushes) {
-            flush.prepare();
         }
     }
 

@@ -161,7 +161,7 @@ final class TableMaintenance {
         if (flushEndRowId > 0) {
             hasWaitingBuffers = false;
             pending.removeIf(group -> group.getEndRowId() > flushEndRowId);
-            flushSlot.submitTask(planUpload(pending, term));
+            submitUpload(pending, term, pressure);
         }
     }
 
@@ -203,18 +203,23 @@ final class TableMaintenance {
         }
     }
 
-    private @Nullable Task planUpload(List<RowGroup> pending, UploadTerm term) {
+    /** When memory is short because of many small buffers, one request for each would limit replay. */
+    private void submitUpload(List<RowGroup> pending, UploadTerm term, Pressure pressure) {
         List<List<RowGroup>> smallPlans = createPlanner().planFlushes(pending, MAX_PACKED_FLUSH_COUNT).stream()
                 .takeWhile(this::fitsPack)
                 .toList();
-        return smallPlans.size() < 2
-                ? planFlush(pending, term)
-                : new PackedFlushTask(
-                        source.objects(),
-                        term,
-                        smallPlans.stream()
-                                .map(groups -> new FileWriteTask(source, table, groups, context.role(), term))
-                                .toList());
+        if (smallPlans.size() > 1) {
+            flushSlot.submitTask(new PackedFlushTask(
+                    source.objects(),
+                    term,
+                    smallPlans.stream()
+                            .map(groups -> new FileWriteTask(source, table, groups, context.role(), term))
+                            .toList()));
+        } else if (smallPlans.size() == 1 && pressure.isAtLeast(Pressure.HIGH)) {
+            flushSlot.submitBatchedFlush(new FileWriteTask(source, table, smallPlans.getFirst(), context.role(), term));
+        } else {
+            flushSlot.submitTask(planFlush(pending, term));
+        }
     }
 
     /** A follower adopts a packed file only after the next checkpoint, so a full write buffer is never packed. */

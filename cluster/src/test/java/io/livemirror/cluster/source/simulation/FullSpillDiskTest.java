@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.io.DiskSpace;
+import io.livemirror.storage.SourceStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,8 +44,17 @@ class FullSpillDiskTest {
 
             cluster.objectStore.failureProbability = 0;
 
+            long watermarkMicros = sender.savedWatermarkMicros;
+            assertThat(findWatermark(cluster.getNode(2), sender)).isLessThan(watermarkMicros);
+            cluster.scheduler.runFor(7 * Scheduler.SECOND);
+            assertThat(findWatermark(cluster.getNode(2), sender)).isGreaterThanOrEqualTo(watermarkMicros);
             cluster.checkConvergence();
         }
+    }
+
+    private static long findWatermark(SimulatedNode node, SimulatedSender sender) {
+        SourceStore store = node.process.sourceNode.findStore(sender.sourceId);
+        return store == null ? Long.MIN_VALUE : store.getWatermark();
     }
 
     private static void restartWithoutRoom(SimulatedNode node) {
