@@ -1,0 +1,29 @@
+# What the fixes of 0.4.0 cost
+
+Each comparison alternates 0.3.0 (a6ec76e2) and the fixed code on one otherwise idle 32-core AMD EPYC virtual machine, three runs each. The
+fixes were measured together, not one by one. No run had a wrong answer.
+
+## Default workload, at 6a2a8cdd
+
+`bin/livemirror bench --rate 3500000 --rows 50000000 --warm-up 25s --duration 20s`. All six runs passed.
+
+| Figure | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Lag p99 (ms) | 19.4, 19.1, 19.8 | 18.1, 18.4, 19.6 |
+| Dashboard p99 (ms) | 20.1, 19.9, 20.2 | 17.0, 18.0, 19.0 |
+| Analyst p50 (ms) | 49.5, 47.0, 48.0 | 47.7, 46.5, 45.6 |
+| CPU seconds per million changes | 3.82, 3.59, 3.63 | 3.64, 3.70, 3.59 |
+
+## Four PostgreSQL shards, at 068bd521
+
+`WAL_DIRECTORY=/dev/shm SHARD_CPUS=0-19 NODE_CPUS=20-31 distribution/benchmarks/mirror-local-shards 4 --rows 200000 --warm-up 20s --duration 25s`.
+The first run of 0.3.0 failed the lag limit; the other five passed.
+
+| Figure | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Lag p50 (ms) | 16.7, 18.0, 19.5 | 21.2, 20.7, 21.0 |
+| Lag p99 (ms) | 142.5, 38.0, 39.7 | 41.4, 40.8, 39.8 |
+| CPU seconds per million changes, as the benchmark reports them | 10.36, 10.24, 10.14 | 11.17, 10.20, 10.97 |
+| CPU seconds of the whole machine, with the servers | 890, 806, 791 | 855, 843, 832 |
+
+The added lag fits the catalog checksum before each heartbeat, which was not measured alone.
