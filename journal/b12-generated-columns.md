@@ -13,7 +13,10 @@ The connector evaluated the expression again, in its own session and at a later 
 Evaluating under the database's defaults was rejected: each writer has its own settings, and JDBC sets `TimeZone` per client. Only the stored value
 is right. So `GeneratedColumns` reads it from the current row, if the expression depends on a user's function, operator or text search
 configuration, or can print a float or a `bytea`. The value is exact if the change's transaction wrote that row, or the row still has the change's
-inputs. Otherwise a later change follows, and the table refuses the snapshots before the read. Other expressions are still evaluated. The lookup
+inputs. Otherwise a later change follows. The first version then refused the snapshots before the read, and an independent test of the fix showed that one
+hot row kept the table unreadable (tools/repro/postgres/hot_generated_row_blocks_queries.py). Such a row version is now evaluated, if the same evaluation
+reproduces the stored values of the batch's current rows; only otherwise are the snapshots refused. That is evidence, not proof: a short-lived version can
+still be wrong if its function depends on the writer's settings. Other expressions are still evaluated. The lookup
 now uses the key type's own operator, so that a `citext` key uses its index.
 
 ## Test and cost

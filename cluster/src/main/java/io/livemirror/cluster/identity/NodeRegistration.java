@@ -14,6 +14,7 @@ import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -194,10 +195,17 @@ public final class NodeRegistration implements AutoCloseable {
                 probe.findMount(nodeId, catalog.identity().incarnationId());
         return mount != null
                         && previous != null
-                        && !mount.device().equals(previous.device())
                         && !mount.path().equals(previous.path())
+                        && (!mount.device().equals(previous.device()) || isOtherStore(previous.path(), mount.path()))
                 ? "it was at %s on another device".formatted(previous.path())
                 : null;
+    }
+
+    /** A clone can get the device number that the original had. A store that was only moved leaves nothing behind. */
+    private static boolean isOtherStore(String previousPath, String path) throws IOException {
+        Path previous = Path.of(previousPath);
+        return Files.isDirectory(previous.resolve(CatalogStore.OWNER_PREFIX))
+                && !Files.isSameFile(previous, Path.of(path));
     }
 
     /**

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,36 @@ class UnusualChangeTest extends MirrorTestBase {
         assertThat(countChanges(shard) - changeCount)
                 .as("changes without a reload")
                 .isLessThan(200);
+    }
+
+    @Test
+    void supersededRowWithAReproducibleFunctionRefusesNoSnapshot() throws Exception {
+        shard.execute("""
+                CREATE FUNCTION double_amount(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2';
+                CREATE TABLE counter (id int PRIMARY KEY, amount int, total int GENERATED ALWAYS AS (double_amount(amount)) STORED);
+                INSERT INTO counter VALUES (1, 0)""");
+        mirrorShard("counter");
+        FutureTask<Object> updates = new FutureTask<>(() -> {
+            try (Connection connection = shard.connect()) {
+                while (!Thread.currentThread().isInterrupted()) {
+                    Sql.execute(connection, "UPDATE counter SET amount = amount + 1; SELECT pg_sleep(0.002)");
+                }
+                return true;
+            }
+        });
+        Thread writer = Thread.ofPlatform().start(updates);
+        try (Connection connection = cluster.connect(1)) {
+            Sql.execute(connection, "SET statement_timeout = '60s'");
+            String query = "SELECT amount >= 500, total = 2 * amount FROM counter";
+            List<String> rows;
+            do {
+                rows = Sql.queryRows(connection, query);
+                assertThat(rows).singleElement().asString().endsWith("|t");
+            } while (rows.getFirst().startsWith("f") && !updates.isDone());
+        } finally {
+            writer.interrupt();
+        }
+        assertThat(updates.get()).isEqualTo(true);
     }
 
     @Test

@@ -89,6 +89,7 @@ final class GeneratedColumns {
     private final Set<Integer> lookupXids = new HashSet<>();
     private boolean readsOutputs;
     private boolean hasLaterValues;
+    private boolean isIrreproducible;
     /** Null until a change of the current batch needs it. */
     private @Nullable UnchangedValues unchangedValues;
 
@@ -127,7 +128,30 @@ final class GeneratedColumns {
         if (!lookupXids.isEmpty()) {
             waiter.waitUntilVisible(lookupXids);
         }
-        CopyStream copy = connection.startCopy(formatQuery(rows.toString()));
+        boolean hasLookups = hasLaterValues;
+        List<ByteBuffer> bodies =
+                readValues(formatQuery(rows.toString(), false), changes, unchangedOutputs, connection);
+        if (hasLookups || !hasLaterValues || isIrreproducible) {
+            return bodies;
+        }
+        // Refusing the snapshots before each superseded row would keep a table with a hot row unreadable.
+        try {
+            hasLaterValues = false;
+            List<ByteBuffer> evaluated =
+                    readValues(formatQuery(rows.toString(), true), changes, unchangedOutputs, connection);
+            return hasLaterValues ? bodies : evaluated;
+        } catch (SQLException _) {
+            // The expression needs the writer's settings. A lost connection fails the next statement.
+            isIrreproducible = true;
+            hasLaterValues = true;
+            return bodies;
+        }
+    }
+
+    private List<ByteBuffer> readValues(
+            String query, List<Change> changes, List<BitSet> unchangedOutputs, SourceConnection connection)
+            throws SQLException {
+        CopyStream copy = connection.startCopy(query);
         TextTuple values = new TextTuple(outputs.size());
         List<ByteBuffer> bodies = new ArrayList<>();
         for (byte[] line = copy.readRow(); line != null; line = copy.readRow()) {
@@ -250,7 +274,8 @@ final class GeneratedColumns {
                 + getColumn(number).type;
     }
 
-    private String formatQuery(String rows) {
+    /** With {@code evaluatesSuperseded}, an evaluation replaces a later stored value, unless it misses a current row's value. */
+    private String formatQuery(String rows, boolean evaluatesSuperseded) {
         StringJoiner items = new StringJoiner(", ");
         StringJoiner inputs = new StringJoiner(", ").add("column1 AS \".number\"");
         int position = 1;
@@ -259,7 +284,10 @@ final class GeneratedColumns {
             inputs.add("column%1$d AS \".%1$d\"".formatted(++position));
             items.add(
                     column.isRead
-                            ? "c.\".stored %d\"".formatted(output.number())
+                            ? evaluatesSuperseded
+                                    ? "CASE WHEN \".exact\" THEN c.\".stored %d\" ELSE (%s)::%s END"
+                                            .formatted(output.number(), column.expressions.getFirst(), column.type)
+                                    : "c.\".stored %d\"".formatted(output.number())
                             : "CASE WHEN \".%d\" THEN (%s)::%s END"
                                     .formatted(position, column.expressions.getFirst(), column.type));
         }
@@ -268,7 +296,10 @@ final class GeneratedColumns {
                     "column%d%s AS %s".formatted(++position, getColumn(number).collateClause, getColumn(number).name));
         }
         if (readsOutputs) {
-            items.add("coalesce(\".exact\", false)");
+            items.add(
+                    evaluatesSuperseded
+                            ? "(coalesce(\".exact\", false) OR \".complete\") AND coalesce(\".reproduced\", true)"
+                            : "coalesce(\".exact\", false)");
             for (String name : List.of("xid", "tableoid", "complete")) {
                 inputs.add("column%d AS \".%s\"".formatted(++position, name));
             }
@@ -277,20 +308,26 @@ final class GeneratedColumns {
             }
         }
         return "COPY (SELECT %s FROM (SELECT %s FROM (VALUES %s) v) i %s ORDER BY \".number\") TO STDOUT"
-                .formatted(items, inputs, rows, readsOutputs ? formatCurrentRowJoin() : "");
+                .formatted(items, inputs, rows, readsOutputs ? formatCurrentRowJoin(evaluatesSuperseded) : "");
     }
 
     /** The stored values are exact if the change's transaction wrote the row, or if the row still has the change's inputs. */
-    private String formatCurrentRowJoin() {
+    private String formatCurrentRowJoin(boolean checksEvaluation) {
+        StringJoiner sameValues = new StringJoiner(" AND ");
         StringJoiner items = new StringJoiner(", ");
         StringJoiner sameInputs = new StringJoiner(" AND ").add("i.\".complete\"");
         for (PublishedColumn output : outputs) {
             Column column = getColumn(output.number());
             if (column.isRead) {
                 items.add("t.%s AS \".stored %d\"".formatted(column.name, output.number()));
+                sameValues.add("ROW(t.%s::%3$s)::text = ROW((%s)::%3$s)::text"
+                        .formatted(column.name, column.expressions.getFirst(), column.type));
                 column.inputNumbers.forEach(number ->
                         sameInputs.add("ROW(t.%1$s)::text = ROW(i.%1$s)::text".formatted(getColumn(number).name)));
             }
+        }
+        if (checksEvaluation) {
+            items.add("(%s) AS \".reproduced\"".formatted(sameValues));
         }
         StringJoiner conditions = new StringJoiner(" AND ");
         for (PublishedColumn key : table.listKeyColumns()) {
