@@ -24,3 +24,6 @@ now uses the key type's own operator, so that a `citext` key uses its index.
 `UnusualChangeTest.storedValuesDoNotDependOnTheConnectorsSettingsOrOnALaterFunction`. Such a table costs the source one index lookup per change, and a
 catalog write for each batch with a superseded row. A lock on the table of over 1 s during a lookup reloads it. If a row is computed again from the same inputs
 with another result before the mirror reads it, the new result appears early.
+
+An independent test of the fix also got other values from `xmlforest` and `textin(float8out(x))`
+(tools/repro/postgres/generated_xml_uses_connector_settings.py). Those expressions are now read from the source too.

@@ -49,6 +49,7 @@ class UnusualChangeTest extends MirrorTestBase {
                 CREATE TABLE event (name citext PRIMARY KEY, created_at timestamptz, body bytea,
                                     day date GENERATED ALWAYS AS (get_day(created_at)) STORED,
                                     digest text GENERATED ALWAYS AS (md5(body::text)) STORED,
+                                    dump text GENERATED ALWAYS AS (textin(byteaout(body))) STORED,
                                     size int GENERATED ALWAYS AS (length(body)) STORED)""");
         mirrorShard("event");
         long changeCount = countChanges(shard);
@@ -60,7 +61,7 @@ class UnusualChangeTest extends MirrorTestBase {
                 INSERT INTO event VALUES ('last', '2027-01-08 01:00+09'), ('deleted', now());
                 DELETE FROM event WHERE name = 'deleted';
                 CREATE OR REPLACE FUNCTION get_day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT NULL::date'""");
-        assertEqualNow(shard, "SELECT name, day, digest, size FROM event");
+        assertEqualNow(shard, "SELECT name, day, digest, dump, size FROM event");
         assertThat(countChanges(shard) - changeCount)
                 .as("changes without a reload")
                 .isLessThan(200);

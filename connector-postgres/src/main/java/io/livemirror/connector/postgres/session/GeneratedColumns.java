@@ -33,7 +33,8 @@ final class GeneratedColumns {
     /**
      * A domain is replaced by its base type, so that no CHECK runs. An expression is not reproducible if it uses a function, an
      * operator or a text search configuration of a user, which can be replaced or depend on the writer's settings, or if it
-     * can print a bytea, a float or a geometric value, which bytea_output and extra_float_digits change.
+     * can print a bytea, a float or a geometric value, which bytea_output and extra_float_digits change, or print any value
+     * as XML or through an output function.
      */
     private static final String COLUMNS_QUERY = """
             WITH RECURSIVE typed AS (
@@ -53,6 +54,7 @@ final class GeneratedColumns {
                            WHERE f.adrelid = typed.attrelid AND f.adnum = typed.attnum AND m.attgenerated = 's' AND (
                                EXISTS (SELECT FROM pg_depend d WHERE d.classid = 'pg_attrdef'::regclass AND d.objid = f.oid AND d.refobjid >= 16384
                                        AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_ts_config'::regclass))
+                               OR f.adbin::text ~ 'XMLEXPR|funcresulttype 2275 '
                                OR (f.adbin::text ~ 'COERCEVIAIO' AND f.adbin::text ~ 'type (17|60[0-4]|628|70[01]|718|\\d{5,}) '))),
                    coalesce((SELECT min(o.oprnamespace::regnamespace::text) FROM pg_opclass c
                              JOIN pg_amop a ON a.amopfamily = c.opcfamily AND a.amoplefttype = type_oid AND a.amoprighttype = type_oid
