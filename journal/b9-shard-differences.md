@@ -15,3 +15,6 @@ An independent test of the PostgreSQL connector reproduced the differences that 
 `SchemaChangeTest.shardsMigrateAtDifferentTimesWithoutAReload` required the other shard's default, which is the first bug. It now requires the refusal.
 
 **Cost.** `SELECT *` fails while only some shards have a new column with a default. Any dropped relation reloads the tables with a `regclass` column.
+
+**Open.** An independent test of the fix showed that `REINDEX CONCURRENTLY` of an unrelated table also causes that reload
+(tools/repro/postgres/repeated_ddl_blocks_queries.py). The fix stays, because a wrong name is worse than a refusal.

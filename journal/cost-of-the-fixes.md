@@ -1,6 +1,6 @@
 # What the fixes of 0.4.0 cost
 
-Each comparison alternates 0.3.0 (a6ec76e2) and the fixed code on one otherwise idle 32-core AMD EPYC virtual machine, three runs each. The
+Each comparison alternates 0.3.0 (a6ec76e2) and the fixed code on an otherwise idle 32-core AMD EPYC virtual machine, three runs each. The
 fixes were measured together, not one by one. No run had a wrong answer.
 
 ## Default workload, at 6a2a8cdd
@@ -13,6 +13,18 @@ fixes were measured together, not one by one. No run had a wrong answer.
 | Dashboard p99 (ms) | 20.1, 19.9, 20.2 | 17.0, 18.0, 19.0 |
 | Analyst p50 (ms) | 49.5, 47.0, 48.0 | 47.7, 46.5, 45.6 |
 | CPU seconds per million changes | 3.82, 3.59, 3.63 | 3.64, 3.70, 3.59 |
+
+## Default workload, at 44b7699a
+
+The same command, on another virtual machine. **All six runs failed the lag limit**, those of 0.3.0 too. The cause was not found, so these runs
+compare only CPU time and median lag.
+
+| Figure | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Lag p50 (ms) | 9.9, 11.9, 13.4 | 11.1, 11.8, 13.1 |
+| Lag p99 (ms) | 416, 173, 226 | 274, 148, 70 |
+| Refused dashboard queries | 116, 113, 161 | 110, 76, 51 |
+| CPU seconds per million changes | 3.65, 3.81, 3.58 | 3.53, 3.52, 3.47 |
 
 ## Four PostgreSQL shards, at 068bd521
 

@@ -31,3 +31,6 @@ previous file out of a flush while memory is short has not been tried.
 **Tests.** `ManyTablesMemoryTest` and `TableSequenceTest`.
 
 **Cost.** An append sums its columns' array lengths. Writes to more columns than fit the heap's share wait for flushes.
+
+**Still open.** tools/repro/stress/wide_tables_exhaust_heap.py fails after these fixes. In most runs the node only saved too slowly, but in the last its
+log thread ran out of heap.
