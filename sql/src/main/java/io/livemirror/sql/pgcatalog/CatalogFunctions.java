@@ -8,6 +8,7 @@ import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.function.FunctionProvider;
 import io.livemirror.execution.function.FunctionRegistry;
 import io.livemirror.execution.function.PostgresNames;
+import io.livemirror.sql.parser.Identifiers;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;

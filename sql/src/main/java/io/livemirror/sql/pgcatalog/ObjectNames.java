@@ -6,6 +6,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.binder.ConstantBinder;
+import io.livemirror.sql.parser.Identifiers;
 import io.livemirror.sql.parser.SqlParser;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.livemirror.sql.pgcatalog;
+package io.livemirror.sql.parser;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
