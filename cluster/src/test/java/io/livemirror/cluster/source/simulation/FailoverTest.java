@@ -294,11 +294,20 @@ class FailoverTest {
 
     @Test
     void diskCanBeLostAsSoonAsANewSourceIsReady() {
-
-        logFollower.maximumWriteNanos = 2 * Scheduler.SECOND;
-        SimulatedSender created = cluster.addSender();
-        cluster.moveSource(created.sourceId, List.of(1, 2, 3));
-        cluster.waitUntil("all nodes are ready", () -> created.savedSequence > 0 && cluster.isRecovered());
+        // The slow disk is slower than the sender, so its member becomes ready only if it joins at the source's start.
+        for (int attemptCount = 1; ; attemptCount++) {
+            logFollower.maximumWriteNanos = 2 * Scheduler.SECOND;
+            SimulatedSender created = cluster.addSender();
+            cluster.moveSource(created.sourceId, List.of(1, 2, 3));
+            if (scheduler.runUntil(() -> created.savedSequence > 0 && cluster.isRecovered(), 10 * Scheduler.SECOND)) {
+                break;
+            }
+            assertThat(attemptCount)
+                    .as("sources whose slow member did not become ready")
+                    .isLessThan(10);
+            logFollower.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
+            cluster.waitUntil("the member catches up on a healthy disk", cluster::isSettled);
+        }
         cluster.nodes.forEach(SimulatedNode::cutPower);
         logFollower.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
         servingFollower.wipeDisk();
