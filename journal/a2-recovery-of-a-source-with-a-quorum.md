@@ -26,3 +26,6 @@ just died, so the command did nothing (`OperatorRecoveryTest.logOnlySurvivorServ
 
 **Cost.** Three new messages, used at feature level 2. Below it the command cannot rule out a loss, and says so. After a command that
 fails behind its fence, the next one counts the members as restarted.
+
+`SourceFailureTest.copiedClusterTouchesOnlyItsOwnSlot` failed once because the members' reports changed during the comparison, just after their start. Nothing
+has been recovered at that point, so the command now compares them again, up to five times, before it gives up.

@@ -27,6 +27,24 @@ import java.util.stream.Stream;
 
 /** Recovers all sources that cannot continue by themselves, from the longest reachable log or else from a checkpoint. */
 public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots, RecoveryMembers members) {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    /** Like {@link #recoverSources}, but compares the logs again if the members change meanwhile. */
+    public List<String> recoverWithRetries(RecoveryRequest request) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return recoverSources(request);
+            } catch (LivemirrorException e) {
+                // Members that have just started are still joining their groups. Nothing has been changed yet.
+                if (attemptCount == MAX_ATTEMPT_COUNT
+                        || !e.getMessage().equals(createMembersChanged().getMessage())) {
+                    throw e;
+                }
+                members.waitForElections();
+            }
+        }
+    }
+
     /**
      * Returns one line for each source that needed recovery, which says what may be lost. If a source cannot be recovered,
      * the others still are, and the exception has the lines of all.

@@ -120,7 +120,7 @@ public record Administration(
     }
 
     private Outcome recoverSources(RecoveryRequest request) throws IOException {
-        List<String> lines = recovery.recoverSources(request);
+        List<String> lines = recovery.recoverWithRetries(request);
         String heading = request.dryRun() ? "Nothing was changed. Without --dry-run:\n" : "";
         return new Outcome(lines.isEmpty() ? "no source needs recovery" : heading + String.join("\n", lines), true);
     }
