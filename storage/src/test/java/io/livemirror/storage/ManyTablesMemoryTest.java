@@ -23,7 +23,9 @@ import org.junit.jupiter.api.Test;
 class ManyTablesMemoryTest extends ReplicaPairTest {
     private static final long LIMIT_BYTES = 4 << 20;
     private static final int COLUMN_COUNT = 100;
-    /** The arrays of a column with one row have 128 elements of 8 bytes. */
+    /** A write buffer with fewer rows has no arrays per column. */
+    private static final int COLUMNAR_ROW_COUNT = 65;
+    /** The arrays of a column have at least 128 elements of 8 bytes. */
     private static final int MIN_COLUMN_BYTES = 1024;
 
     @Override
@@ -38,7 +40,7 @@ class ManyTablesMemoryTest extends ReplicaPairTest {
         pair.finishWork(Duration.ZERO);
         long[] firstStepBytes = {0};
         long timestamp =
-                source.commitChanges(() -> schemas.forEach(schema -> source.insertRow(schema.id(), createWideRow())));
+                source.commitChanges(() -> schemas.forEach(schema -> insertWideRows(schema, COLUMNAR_ROW_COUNT)));
         source.setStepListener(
                 () -> firstStepBytes[0] = firstStepBytes[0] > 0 ? firstStepBytes[0] : getBufferBytes(pair.follower));
 
@@ -60,11 +62,45 @@ class ManyTablesMemoryTest extends ReplicaPairTest {
     }
 
     @Test
+    void holdsAFewRowsOfWideTablesInAboutTheSizeOfTheirValues() {
+        List<TableSchema> schemas =
+                IntStream.range(2, 42).mapToObj(this::defineWideTable).toList();
+        int rowCount = 5;
+        long timestamp = pair.commitChanges(() -> schemas.forEach(schema -> insertWideRows(schema, rowCount)));
+
+        long valueBytes = (long) schemas.size() * rowCount * COLUMN_COUNT * Long.BYTES;
+        assertThat(getBufferBytes(pair.follower)).isBetween(valueBytes, 4 * valueBytes);
+        assertThat(pair.follower.getStore().isOverloaded()).isFalse();
+        try (SnapshotPin pin = pair.pinSnapshot(pair.follower, timestamp)) {
+            schemas.forEach(schema -> source.assertSnapshot(pin, schema));
+            pair.commitChanges(() -> insertWideRows(schemas.getFirst(), COLUMNAR_ROW_COUNT));
+            source.assertSnapshot(pin, schemas.getFirst());
+        }
+    }
+
+    @Test
+    void dividesTheDefinitionsOfACheckpointIntoBoundedListings() throws Exception {
+        List<TableSchema> schemas =
+                IntStream.range(2, 302).mapToObj(this::defineWideTable).toList();
+        pair.insertKeys(IntStream.of(1));
+        pair.commitCheckpoint();
+        pair.follower.restartStore();
+
+        assertThat(pair.objectStore.listKeys(".listing")).hasSizeGreaterThan(2);
+        for (String key : pair.objectStore.listKeys(".listing")) {
+            assertThat(pair.objectStore.get(key).length).isLessThan(2 << 20);
+        }
+        schemas.forEach(schema ->
+                assertThat(pair.follower.getStore().findSchema(schema.id())).isEqualTo(schema));
+        pair.assertSnapshot(pair.getWatermark());
+    }
+
+    @Test
     void pausesAStoreWithoutBuffersOnceOthersHaveOverrunTheBudget() throws Exception {
         List<TableSchema> schemas =
                 IntStream.range(2, 42).mapToObj(this::defineWideTable).toList();
         try (SourceStore other = pair.follower.engine.openStore(8, null, StoreListener.NONE)) {
-            pair.commitChanges(() -> schemas.forEach(schema -> source.insertRow(schema.id(), createWideRow())));
+            pair.commitChanges(() -> schemas.forEach(schema -> insertWideRows(schema, COLUMNAR_ROW_COUNT)));
             assertThat(other.isOverloaded()).isTrue();
 
             pair.follower.finishWork(Duration.ofMillis(100));
@@ -168,6 +204,14 @@ class ManyTablesMemoryTest extends ReplicaPairTest {
         TableSchema schema = new TableSchema(tableId, 1, "public", "table_" + tableId, columns, List.of(1));
         source.defineTable(schema);
         return schema;
+    }
+
+    private void insertWideRows(TableSchema schema, int rowCount) {
+        for (int key = 0; key < rowCount; key++) {
+            Map<Integer, String> row = createWideRow();
+            row.put(1, Integer.toString(key));
+            source.insertRow(schema.id(), row);
+        }
     }
 
     private static Map<Integer, String> createWideRow() {

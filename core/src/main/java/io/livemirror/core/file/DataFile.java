@@ -5,11 +5,11 @@ import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.FileFormat.Extent;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -26,26 +26,27 @@ public final class DataFile {
     /** The objects of a {@link FileColumn}. */
     private static final int COLUMN_HEAP_BYTES = 400;
 
+    private static final List<TypeKind> TYPE_KINDS = List.of(TypeKind.values());
+
     private final CheckedFile content;
     private final int rowCount;
     private final Extent footerExtent;
     private final byte[] trailer;
     private final BlockRemovalListener removalListener;
-    /** Null while the budget has no room for it. It then lasts only until the next garbage collection. */
-    private volatile @Nullable Footer keptFooter;
+    /** Null after an eviction. A weak reference would keep the footer until the old generation is collected. */
+    private volatile @Nullable Footer loadedFooter;
 
-    private volatile WeakReference<Footer> lastFooter;
-    private @Nullable FooterBudget budget;
-    private long reservedBytes;
+    private volatile @Nullable FooterBudget budget;
 
     /** The part of an open file that grows with its columns. */
-    private static final class Footer {
+    private final class Footer implements FooterBudget.Entry {
         final byte[] bytes;
         final int[] columnIds;
         /** Created on first use, because a node has a file per 100,000 rows and reads few columns of most. */
         final AtomicReferenceArray<@Nullable FileColumn> columns;
 
         final AtomicInteger createdCount = new AtomicInteger();
+        volatile boolean isReferenced;
 
         @SuppressWarnings("ByteBufferBackingArray")
         Footer(ByteBuffer content) {
@@ -73,7 +74,25 @@ public final class DataFile {
             return index == columnIds.length ? -1 : index;
         }
 
-        long estimateHeapBytes() {
+        @Override
+        public boolean clearReferenced() {
+            boolean wasReferenced = isReferenced;
+            isReferenced = false;
+            return wasReferenced;
+        }
+
+        @Override
+        public boolean isDiscarded() {
+            return budget == null || !equals(loadedFooter);
+        }
+
+        @Override
+        public void evictFooter() {
+            loadedFooter = null;
+        }
+
+        @Override
+        public long estimateHeapBytes() {
             return bytes.length
                     + (long) (Integer.BYTES + Long.BYTES) * columnIds.length
                     + (long) COLUMN_HEAP_BYTES * createdCount.get();
@@ -89,47 +108,41 @@ public final class DataFile {
         this.footerExtent = footerExtent;
         ByteBuffer footerBytes = footerExtent.readContent(content, "the footer");
         rowCount = footerBytes.getInt(0);
-        Footer footer = new Footer(footerBytes);
-        keptFooter = footer;
-        lastFooter = new WeakReference<>(footer);
+        loadedFooter = new Footer(footerBytes);
     }
 
-    /** Keeps the footer only while {@code footerBudget} has room for it. The caller must end with {@link #releaseBuffers}. */
-    public synchronized void limitFooter(FooterBudget footerBudget) {
+    /** Lets {@code footerBudget} evict the footer. The caller must end with {@link #releaseBuffers}. */
+    public void limitFooter(FooterBudget footerBudget) {
         budget = footerBudget;
-        tryKeepFooter(getFooter());
+        chargeFooter(getFooter());
     }
 
     private Footer getFooter() {
-        Footer footer = findLoadedFooter();
-        return footer != null ? footer : publishFooter(new Footer(footerExtent.readContent(content, "the footer")));
-    }
-
-    private @Nullable Footer findLoadedFooter() {
-        Footer footer = keptFooter;
-        return footer != null ? footer : lastFooter.get();
+        Footer footer = loadedFooter;
+        if (footer == null) {
+            return publishFooter(new Footer(footerExtent.readContent(content, "the footer")));
+        }
+        if (!footer.isReferenced) {
+            footer.isReferenced = true;
+        }
+        return footer;
     }
 
     private synchronized Footer publishFooter(Footer loaded) {
-        Footer other = findLoadedFooter();
+        Footer other = loadedFooter;
         if (other != null) {
             return other;
         }
-        lastFooter = new WeakReference<>(loaded);
-        tryKeepFooter(loaded);
+        loadedFooter = loaded;
+        chargeFooter(loaded);
         return loaded;
     }
 
-    /** Reserves the current size of {@code footer}, or gives up its whole reservation. */
-    private synchronized void tryKeepFooter(Footer footer) {
-        if (budget == null) {
-            return;
+    private void chargeFooter(Footer footer) {
+        FooterBudget current = budget;
+        if (current != null) {
+            current.updateEntry(footer);
         }
-        long byteCount = footer.estimateHeapBytes();
-        boolean isKept = budget.tryReserve(byteCount - reservedBytes);
-        budget.releaseBytes(isKept ? 0 : reservedBytes);
-        reservedBytes = isKept ? byteCount : 0;
-        keptFooter = isKept ? footer : null;
     }
 
     private FileColumn createColumn(Footer footer, int columnIndex) {
@@ -200,11 +213,16 @@ public final class DataFile {
     FileColumn findColumn(int columnId) {
         Footer footer = getFooter();
         int index = footer.findColumnIndex(columnId);
-        if (index >= 0
-                && footer.columns.get(index) == null
-                && footer.columns.compareAndSet(index, null, createColumn(footer, index))) {
-            footer.createdCount.incrementAndGet();
-            tryKeepFooter(footer);
+        if (index >= 0 && footer.columns.get(index) == null) {
+            FileColumn column = createColumn(footer, index);
+            // A flush reads each column of a small file once, and caching those would evict the footers of six files.
+            if (rowCount <= EncodedColumn.BLOCK_ROW_COUNT && IoClass.getCurrent() == IoClass.MAINTENANCE) {
+                return column;
+            }
+            if (footer.columns.compareAndSet(index, null, column)) {
+                footer.createdCount.incrementAndGet();
+                chargeFooter(footer);
+            }
         }
         return index < 0 ? null : footer.columns.get(index);
     }
@@ -214,14 +232,14 @@ public final class DataFile {
      * nothing from the file, so it also returns null while the footer is not in memory.
      */
     public @Nullable EncodedColumn peekColumn(int columnId, BufferPool pool) {
-        Footer footer = findLoadedFooter();
+        Footer footer = loadedFooter;
         int index = footer == null ? -1 : footer.findColumnIndex(columnId);
         return footer == null || index < 0 ? null : new FileColumnReader(createColumn(footer, index), pool);
     }
 
     /** Returns the bytes of a column that have been read from the disk, divided by its size. */
     public double computeDiskReadFactor(int columnId) {
-        Footer footer = findLoadedFooter();
+        Footer footer = loadedFooter;
         int index = footer == null ? -1 : footer.findColumnIndex(columnId);
         FileColumn column = footer == null || index < 0 ? null : footer.columns.get(index);
         return column == null
@@ -281,11 +299,12 @@ public final class DataFile {
 
     /** Lets the pool reuse the memory of the columns. */
     public synchronized void releaseBuffers() {
-        if (budget != null) {
-            budget.releaseBytes(reservedBytes);
-            budget = null;
+        FooterBudget previous = budget;
+        budget = null;
+        Footer footer = loadedFooter;
+        if (previous != null && footer != null) {
+            previous.removeEntry(footer);
         }
-        Footer footer = findLoadedFooter();
         for (int index = 0; footer != null && index < footer.columnIds.length; index++) {
             FileColumn column = footer.columns.get(index);
             if (column != null) {
@@ -313,9 +332,11 @@ public final class DataFile {
     }
 
     private TypeKind findTypeKind(int oid) {
-        return Arrays.stream(TypeKind.values())
-                .filter(kind -> kind.getOid() == oid)
-                .findFirst()
-                .orElseThrow(() -> content.createCorruptionError("a column has the unknown type OID " + oid));
+        for (TypeKind kind : TYPE_KINDS) {
+            if (kind.getOid() == oid) {
+                return kind;
+            }
+        }
+        throw content.createCorruptionError("a column has the unknown type OID " + oid);
     }
 }

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Streams one data file, a column at a time, in constant memory. The layout is in docs/internals/data-files.md. */
 public final class DataFileWriter {
     private static final int OUTPUT_BUFFER_SIZE = 1 << 17;
+    private static final int SMALL_OUTPUT_BUFFER_SIZE = 1 << 13;
+    private static final int MAX_SMALL_ROW_COUNT = 256;
     /** Blocks start on a cache line, so that no vector load spans two. */
     private static final int ALIGNMENT = 64;
 
@@ -42,6 +44,9 @@ public final class DataFileWriter {
     private final @Nullable Map<Integer, SymbolTable> symbolsByColumnId;
     private final List<ByteBuffer> columnEntries = new ArrayList<>();
     private final Map<Integer, Extent> sections = new TreeMap<>();
+    /** For a small file, in which allocating a column's buffer would cost more than writing it. */
+    private final Map<DataType, VectorBuffer> buffersByType = new HashMap<>();
+
     private long position;
 
     /** Creates a writer of {@code rowCount} rows. It never closes {@code output}. */
@@ -52,7 +57,8 @@ public final class DataFileWriter {
     /** Like the above, but prefers the symbols of the table's earlier files, and adds its own to {@code symbolsByColumnId}. If that is null, it compresses nothing. */
     public DataFileWriter(OutputStream output, int rowCount, @Nullable Map<Integer, SymbolTable> symbolsByColumnId) {
         this.symbolsByColumnId = symbolsByColumnId;
-        this.output = new BufferedOutputStream(output, OUTPUT_BUFFER_SIZE);
+        this.output = new BufferedOutputStream(
+                output, rowCount <= MAX_SMALL_ROW_COUNT ? SMALL_OUTPUT_BUFFER_SIZE : OUTPUT_BUFFER_SIZE);
         this.rowCount = rowCount;
     }
 
@@ -66,7 +72,10 @@ public final class DataFileWriter {
         TextCompressor compressor =
                 new TextCompressor(symbolsByColumnId == null ? null : symbolsByColumnId.get(columnId));
         BlockEncoder encoder = new BlockEncoder(type, symbolsByColumnId == null ? null : compressor);
-        VectorBuffer buffer = new VectorBuffer(type);
+        VectorBuffer buffer = rowCount <= MAX_SMALL_ROW_COUNT
+                ? buffersByType.computeIfAbsent(
+                        type.getPhysicalType() == PhysicalType.LONG ? type : DataType.BYTEA, VectorBuffer::new)
+                : new VectorBuffer(type);
         ByteBuffer directory =
                 FileFormat.allocateBuffer(EncodedColumn.countBlocks(rowCount) * FileFormat.DIRECTORY_ENTRY_SIZE);
         ColumnStatistics statistics = ColumnStatistics.EMPTY;

@@ -31,13 +31,11 @@ class FooterBudgetTest {
                 .toList();
         files.forEach(file -> file.limitFooter(budget));
         assertThat(budget.getUsedBytes()).isBetween(LIMIT_BYTES / 2L, (long) LIMIT_BYTES);
-        WeakReference<FileColumn> column = new WeakReference<>(files.getLast().findColumn(1));
+        // No garbage collection is needed: a footer that only awaits one still fills the heap.
+        assertThat(files.stream().filter(file -> file.peekColumn(1, pool) != null))
+                .hasSizeBetween(1, LIMIT_BYTES / (COLUMN_COUNT * FileFormat.COLUMN_ENTRY_SIZE));
+        WeakReference<FileColumn> column = new WeakReference<>(files.getFirst().findColumn(1));
 
-        System.gc();
-
-        assertThat(column.refersTo(null)).isTrue();
-        assertThat(files.getFirst().peekColumn(1, pool)).isNotNull();
-        assertThat(files.getLast().peekColumn(1, pool)).isNull();
         for (DataFile file : files) {
             IntStream.rangeClosed(1, COLUMN_COUNT)
                     .forEach(id -> assertThat(
@@ -45,6 +43,10 @@ class FooterBudgetTest {
                             .isEqualTo(id));
             assertThat(budget.getUsedBytes()).isLessThanOrEqualTo(LIMIT_BYTES);
         }
+        assertThat(files.getFirst().peekColumn(1, pool)).isNull();
+        assertThat(files.getLast().peekColumn(1, pool)).isNotNull();
+        System.gc();
+        assertThat(column.refersTo(null)).isTrue();
         files.forEach(DataFile::releaseBuffers);
         assertThat(budget.getUsedBytes()).isZero();
     }

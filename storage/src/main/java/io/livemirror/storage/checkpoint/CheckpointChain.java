@@ -110,8 +110,8 @@ final class CheckpointChain {
                 deletionNames.add(objects.uploadObject(output, term, ObjectName.Kind.DELETIONS));
             }
         }
-        if (!entries.isEmpty()) {
-            listingNames.add(objects.uploadJson(new Listing(entries), term, ObjectName.Kind.LISTING));
+        for (Listing listing : Listing.splitEntries(entries)) {
+            listingNames.add(objects.uploadJson(listing, term, ObjectName.Kind.LISTING));
         }
         watermark = OptionalLong.of(newWatermark);
         lastChangeTimestamp = newLastChangeTimestamp;

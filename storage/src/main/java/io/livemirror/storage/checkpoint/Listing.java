@@ -5,12 +5,29 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.snapshot.TableEpoch;
+import io.livemirror.storage.table.SchemaInterner;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one checkpoint changes in, or repeats of, the tables of the previous one. Entries are applied in order. */
 record Listing(List<Entry> tables) {
+    /** A listing is encoded and decoded whole, by many sources at once. */
+    static final int TARGET_BYTES = 1 << 20;
+
+    /** Divides {@code entries} into consecutive listings of about {@link #TARGET_BYTES}. */
+    static List<Listing> splitEntries(List<Entry> entries) {
+        List<Listing> listings = new ArrayList<>();
+        for (int start = 0, end = 0; start < entries.size(); start = end) {
+            for (long byteCount = 0; end < entries.size() && byteCount < TARGET_BYTES; end++) {
+                byteCount += entries.get(end).estimateBytes();
+            }
+            listings.add(new Listing(entries.subList(start, end)));
+        }
+        return listings;
+    }
+
     /**
      * The state of one table, with objects that it has and objects that it no longer has.
      *
@@ -33,6 +50,7 @@ record Listing(List<Entry> tables) {
         Entry {
             // The entries of a version 1 manifest have only the schema's id.
             id = schema == null ? id : schema.id();
+            schema = schema == null ? null : SchemaInterner.internSchema(schema);
             files = Objects.requireNonNullElse(files, List.of());
             runs = Objects.requireNonNullElse(runs, List.of());
             removed = Objects.requireNonNullElse(removed, List.of());

@@ -236,10 +236,7 @@ final class LocalSourceStore implements SourceStore {
             return false;
         }
         long sealedBytes = 0;
-        for (TableStore table : tables.getTables()) {
-            if (table.getTracker().getTotals().localGroups().getSize() == 0) {
-                continue;
-            }
+        for (TableStore table : tables.getBufferedTables()) {
             for (RowGroup group : table.getTracker().listLocalGroups()) {
                 if (group.isInMemory() && pressure == Pressure.EXHAUSTED) {
                     return true;

@@ -27,6 +27,8 @@ public final class MaintenanceScheduler {
 
     private static final long MEDIUM_PRESSURE_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
     private static final long HIGH_PRESSURE_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** Among many tables, the rounds that a shortage asks for would take the processor from the flushes that end it. */
+    private static final long MIN_ROUND_NANOS_PER_TABLE = TimeUnit.MICROSECONDS.toNanos(300);
     /** A table without changes or jobs for this long is idle, and so is one that has never had a row. */
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -60,6 +62,7 @@ public final class MaintenanceScheduler {
 
     private long checkpointTimestamp = Long.MAX_VALUE;
     private long lastRoundNanos;
+    private long lastBufferRoundNanos;
     private long roundCount;
     private long accountedHistoryBytes;
     private long accountedRetiredBytes;
@@ -117,6 +120,7 @@ public final class MaintenanceScheduler {
         bufferSpillSlot = new JobSlot(context, this::startBufferSpill);
 
         lastRoundNanos = source.clock().getMonotonicNanos();
+        lastBufferRoundNanos = lastRoundNanos;
     }
 
     /** Makes tables keep the ids of the rows that are deleted after {@code timestamp}, for the next incremental checkpoint. */
@@ -142,14 +146,23 @@ public final class MaintenanceScheduler {
     /** Does one bounded step, and returns whether more is due. */
     public boolean doStep(boolean isCheckpointWaiting) {
         long nowNanos = source.clock().getMonotonicNanos();
-        long intervalNanos = switch (source.budget().getPressure()) {
+        Pressure pressure = source.budget().getPressure();
+        long intervalNanos = switch (pressure) {
             case LOW -> ROUND_INTERVAL_NANOS;
             case MEDIUM -> MEDIUM_PRESSURE_ROUND_INTERVAL_NANOS;
             case HIGH, EXHAUSTED -> HIGH_PRESSURE_ROUND_INTERVAL_NANOS;
         };
-        if (nowNanos - lastRoundNanos >= intervalNanos) {
+        if (nowNanos - lastRoundNanos
+                >= extendInterval(intervalNanos, tables.getTables().size())) {
             lastRoundNanos = nowNanos;
             startRound(nowNanos);
+        }
+        if (pressure.isAtLeast(Pressure.HIGH)
+                && nowNanos - lastBufferRoundNanos
+                        >= extendInterval(
+                                intervalNanos, tables.getBufferedTables().size())) {
+            lastBufferRoundNanos = nowNanos;
+            tables.getBufferedTables().forEach(table -> dueEntries.add(getEntry(table)));
         }
         if (!dueEntries.isEmpty()) {
             visitTable(dueEntries.removeFirst(), nowNanos, isCheckpointWaiting);
@@ -158,6 +171,10 @@ public final class MaintenanceScheduler {
             context.jobs().startBatch();
         }
         return source.snapshots().getRetiredParts().freeReleasedGroups() || !dueEntries.isEmpty();
+    }
+
+    private static long extendInterval(long intervalNanos, int tableCount) {
+        return Math.clamp(tableCount * MIN_ROUND_NANOS_PER_TABLE, intervalNanos, ROUND_INTERVAL_NANOS);
     }
 
     /** Makes every table due. */
@@ -175,7 +192,7 @@ public final class MaintenanceScheduler {
         tables.drainChangedTables(this::recordChange);
         queueWatchedTables(nowNanos);
         List<TableStore> allTables = tables.getTables();
-        if (source.budget().getPressure().isAtLeast(Pressure.HIGH)) {
+        if (source.budget().getIndexPressure().isAtLeast(Pressure.HIGH)) {
             allTables.forEach(table -> dueEntries.add(getEntry(table)));
         } else if (!allTables.isEmpty()) {
             dueEntries.add(getEntry(allTables.get((int) (roundCount % allTables.size()))));

@@ -18,10 +18,11 @@ public interface RowReader extends RowGroupReader {
 
     /** Like {@link #getAdaptedColumn}, for a background job that reads the whole column at once. */
     default EncodedColumn loadAdaptedColumn(ColumnSchema column) {
-        if (findColumn(column.id()) instanceof FileColumnReader stored) {
-            stored.loadColumn();
+        EncodedColumn stored = findColumn(column.id());
+        if (stored instanceof FileColumnReader fileColumn) {
+            fileColumn.loadColumn();
         }
-        return getAdaptedColumn(column);
+        return ColumnAdapter.adaptColumn(stored, column, getRowCount());
     }
 
     /** Returns a version of {@code current} with the columns and types that the rows are stored under. */

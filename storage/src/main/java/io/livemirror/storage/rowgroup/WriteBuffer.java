@@ -17,7 +17,10 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Rows in memory. Full blocks are encoded into pooled pages, so a buffer of fewer rows than a block takes no page. */
+/**
+ * Rows in memory. The first few are {@link CompactRows}. Full blocks are encoded into pooled pages, so a buffer of fewer rows
+ * than a block takes no page.
+ */
 public final class WriteBuffer extends RowData implements RowReader {
     /** Heap use is reported in steps of this size, which keeps a shared counter off the path of most appends. */
     private static final int HEAP_ACCOUNTING_STEP_BYTES = 1 << 12;
@@ -31,7 +34,10 @@ public final class WriteBuffer extends RowData implements RowReader {
     private final TableSchema schema;
     private final MemoryAccount account;
     private final MemoryAccount heapAccount;
-    private final AppendableColumn[] columns;
+    /** Null once the rows have moved to {@link #columns}, which its last write publishes. */
+    private volatile @Nullable CompactRows compactRows = CompactRows.EMPTY;
+
+    private AppendableColumn[] columns = {};
     /** The address and size of each allocation. */
     private final PairArray allocations = new PairArray(4);
 
@@ -50,15 +56,45 @@ public final class WriteBuffer extends RowData implements RowReader {
         this.schema = schema;
         account = budget.getBufferAccount();
         heapAccount = budget.getBufferHeapAccount();
+        accountHeap();
+    }
+
+    private void moveRowsToColumns() {
+        CompactRows rows = compactRows;
+        if (rows == null) {
+            return;
+        }
         columns = schema.columns().stream()
                 .map(column ->
                         new AppendableColumn(column.type(), (size, _) -> allocateBlock(size), this::hasOneReference))
                 .toArray(AppendableColumn[]::new);
+        for (int columnIndex = 0; rowCount > 0 && columnIndex < columns.length; columnIndex++) {
+            AppendableColumn column = columns[columnIndex];
+            column.append(rows.openColumn(columnIndex, column.getType()).copyToVector(), 0, rowCount);
+        }
+        compactRows = null;
+    }
+
+    private boolean tryAppendCompactRows(ColumnVector[] vectors, int[] offsets, int count) {
+        CompactRows rows = compactRows;
+        CompactRows extended = rows == null ? null : rows.tryAppendRows(vectors, offsets, count);
+        if (extended == null) {
+            return false;
+        }
+        compactRows = extended;
+        rowCount += count;
+        byteSize = extended.getByteSize();
+        maxOwnRowBytes = extended.computeMaxRowBytes();
         accountHeap();
+        return true;
     }
 
     /** Appends {@code count} rows, taking those of each column from its vector at its offset. */
     public void appendRows(ColumnVector[] vectors, int[] offsets, int count) {
+        if (tryAppendCompactRows(vectors, offsets, count)) {
+            return;
+        }
+        moveRowsToColumns();
         prefetchedBits = AppendableColumn.prefetchTails(columns, count);
         long totalBytes = 0;
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
@@ -70,6 +106,7 @@ public final class WriteBuffer extends RowData implements RowReader {
 
     /** Appends one row, given as a slice of each column. Its long values do not pass through the heap. */
     public void appendLargeRow(List<ColumnSlice> values) {
+        moveRowsToColumns();
         long totalBytes = 0;
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
             AppendableColumn target = columns[columnIndex];
@@ -99,11 +136,14 @@ public final class WriteBuffer extends RowData implements RowReader {
 
     /** Counts what has been allocated, which for few rows in many columns is hundreds of times their values. */
     private void accountHeap() {
-        long allocatedBytes = FIXED_HEAP_BYTES;
+        CompactRows rows = compactRows;
+        long allocatedBytes = FIXED_HEAP_BYTES + (rows == null ? 0 : rows.getHeapBytes());
         for (AppendableColumn column : columns) {
             allocatedBytes += column.getHeapBytes();
         }
-        long heapBytes = Math.ceilDiv(allocatedBytes, HEAP_ACCOUNTING_STEP_BYTES) * HEAP_ACCOUNTING_STEP_BYTES;
+        long heapBytes = rows != null
+                ? allocatedBytes
+                : Math.ceilDiv(allocatedBytes, HEAP_ACCOUNTING_STEP_BYTES) * HEAP_ACCOUNTING_STEP_BYTES;
         if (heapBytes != accountedHeapBytes) {
             heapAccount.addHeapBytes(heapBytes - accountedHeapBytes);
             accountedHeapBytes = heapBytes;
@@ -174,7 +214,13 @@ public final class WriteBuffer extends RowData implements RowReader {
     @Override
     public @Nullable EncodedColumn findColumn(int columnId) {
         int columnIndex = schema.findColumnIndex(columnId);
-        return columnIndex < 0 ? null : columns[columnIndex];
+        if (columnIndex < 0) {
+            return null;
+        }
+        CompactRows rows = compactRows;
+        return rows == null
+                ? columns[columnIndex]
+                : rows.openColumn(columnIndex, schema.columns().get(columnIndex).type());
     }
 
     @Override

@@ -8,9 +8,12 @@ import io.livemirror.storage.LeasedRange;
 import io.livemirror.storage.SourceStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -30,6 +33,9 @@ public final class SourceTables {
     private final AtomicLong anomalyCount = new AtomicLong();
     private final AtomicLong fileBytes = new AtomicLong();
     private final List<TableStore> changedTables = new ArrayList<>();
+    /** Includes every table that has a write buffer. */
+    private final Set<TableStore> bufferedTables = new LinkedHashSet<>();
+
     private volatile List<TableStore> tables = List.of();
     private long lastCommitTimestamp = SourceStore.NO_TIMESTAMP;
 
@@ -83,6 +89,19 @@ public final class SourceTables {
         changedTables.clear();
     }
 
+    /** Returns the tables that have a write buffer, whose number the memory budget bounds. */
+    public Collection<TableStore> getBufferedTables() {
+        return bufferedTables;
+    }
+
+    private void updateBufferedTables(TableStore table) {
+        if (table.hasWriteBuffer()) {
+            bufferedTables.add(table);
+        } else {
+            bufferedTables.remove(table);
+        }
+    }
+
     private void markChanged(TableStore table) {
         if (!table.exchangeChanged(true)) {
             changedTables.add(table);
@@ -127,7 +146,7 @@ public final class SourceTables {
         TableStore table = tablesById.get(tableId);
         TableSchema schema = table == null ? emptySchemasById.get(tableId) : null;
         if (schema != null) {
-            table = new TableStore(context, schema, fileBytes);
+            table = new TableStore(context, schema, fileBytes, this::updateBufferedTables);
             markChanged(table);
             tablesById.put(tableId, table);
             tables = List.copyOf(tablesById.values());
@@ -198,6 +217,7 @@ public final class SourceTables {
         long endVersionNumber = context.snapshots().publishDrop(tableId);
         if (table != null) {
             retention.removeTable(table);
+            bufferedTables.remove(table);
             table.close(endVersionNumber);
             markChanged(table);
         }
@@ -292,6 +312,7 @@ public final class SourceTables {
         context.snapshots().refusePins();
         tables.forEach(table -> table.close(Long.MAX_VALUE));
         tablesById.clear();
+        bufferedTables.clear();
         emptySchemasById.clear();
         tables = List.of();
         context.snapshots().releaseUnpinnedParts();

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public final class TableStore {
     private final SourceContext context;
     /** The size of the files of all tables of the source. */
     private final AtomicLong sourceFileBytes;
+
+    /** Runs after each replacement of row groups. */
+    private final Consumer<TableStore> groupListener;
 
     private final int id;
     private final Map<Integer, SymbolTable> symbolsByColumnId = new ConcurrentHashMap<>();
@@ -60,7 +64,9 @@ public final class TableStore {
     private boolean isClosed;
     private boolean isChanged;
 
-    TableStore(SourceContext context, TableSchema schema, AtomicLong sourceFileBytes) {
+    TableStore(
+            SourceContext context, TableSchema schema, AtomicLong sourceFileBytes, Consumer<TableStore> groupListener) {
+        this.groupListener = groupListener;
         this.context = context;
         this.sourceFileBytes = sourceFileBytes;
         this.schema = schema;
@@ -251,6 +257,16 @@ public final class TableStore {
         return group;
     }
 
+    boolean hasWriteBuffer() {
+        RowGroupList localGroups = tracker.getTotals().localGroups();
+        for (int index = localGroups.getSize() - 1; index >= 0; index--) {
+            if (localGroups.getGroup(index).isInMemory()) {
+                return !isClosed;
+            }
+        }
+        return false;
+    }
+
     /** Ends the write buffer that takes new rows, if there is one. */
     public void sealBuffer() {
         RowGroup last = version.groups().getLast();
@@ -276,6 +292,7 @@ public final class TableStore {
                 version.keyCoder()));
         sourceFileBytes.addAndGet(sumFileBytes(added) - sumFileBytes(removed));
         tracker.recordReplacement(removed, added);
+        groupListener.accept(this);
         added.forEach(group -> group.setFirstVersionNumber(versionNumber));
         for (RowGroup group : removed) {
             group.sealAt(getNextRowId());
