@@ -13,10 +13,12 @@ import java.util.Set;
 final class Ballot {
     final long electionId;
     final boolean preVote;
+    final TailComparison tails = new TailComparison();
 
     private final List<Integer> voterIds;
     private final Set<Integer> unanimityIds;
     private final Set<Integer> grantedIds = new HashSet<>();
+    private final Set<Integer> divergentIds = new HashSet<>();
     private int confirmedCount;
     private int blankCount;
 
@@ -49,6 +51,19 @@ final class Ballot {
             // A confirmed member has lost nothing: it is blank only because nothing has reached it yet.
             blankCount += blank && !confirmed ? 1 : 0;
         }
+    }
+
+    /** Adds a vote that counts only toward unanimity, because the voter has different entries. */
+    void addDivergentVote(int nodeId) {
+        divergentIds.add(nodeId);
+    }
+
+    /** Returns whether all members have voted, some with different entries, and the candidate's log is preferred. */
+    boolean isWonDespiteDivergence(long lastIndex) {
+        return !divergentIds.isEmpty()
+                && unanimityIds.stream().allMatch(id -> grantedIds.contains(id) || divergentIds.contains(id))
+                && blankCount <= voterIds.size() / 2
+                && tails.isCandidatePreferred(lastIndex);
     }
 
     /** A member that is no voter in either log may have more uncommitted entries than any voter, and cannot object. */

@@ -46,6 +46,7 @@ final class Delegation {
     private final class Peer {
         final int nodeId;
         final EntryReader reader = group.createReader();
+        final DigestMatcher digests = new DigestMatcher();
         long durableIndex;
         long lastIndex;
         int flags;
@@ -102,6 +103,7 @@ final class Delegation {
         for (Peer peer : peers) {
             if (peer.nodeId == senderId) {
                 peer.durableIndex = notice.durableIndex();
+                peer.digests.addReport(notice.durableIndex(), notice.digest());
                 peer.lastIndex = notice.lastIndex();
                 peer.flags = notice.flags();
                 peer.contactNanos = node.getNowNanos();
@@ -115,7 +117,9 @@ final class Delegation {
         long[] indexes = new long[peers.size() + 1];
         for (int offset = 0; offset < peers.size(); offset++) {
             Peer peer = peers.get(offset);
-            indexes[offset] = peer.hasFlag(MemberFlags.CONFIRMED) ? peer.durableIndex : 0;
+            indexes[offset] = peer.hasFlag(MemberFlags.CONFIRMED)
+                    ? Math.min(peer.durableIndex, peer.digests.computeMatchedIndex(log))
+                    : 0;
         }
         indexes[peers.size()] = group.isConfirmed() ? log.getDurableIndex() : 0;
         long index = Math.min(Leadership.selectMajorityIndex(indexes), log.getLastIndex());
@@ -197,7 +201,13 @@ final class Delegation {
                 peer.noticeNanos = node.getNowNanos();
                 group.send(
                         peer.nodeId,
-                        new Message.Notice(group.getGroupId(), term, peer.noticedIndex, log.getLastIndex(), flags));
+                        new Message.Notice(
+                                group.getGroupId(),
+                                term,
+                                peer.noticedIndex,
+                                log.getDigest(peer.noticedIndex),
+                                log.getLastIndex(),
+                                flags));
             }
         }
     }
@@ -289,7 +299,10 @@ final class Delegation {
             if (entries.isEmpty()) {
                 return;
             }
-            group.send(peer.nodeId, new Message.Relay(group.getGroupId(), term, peer.relayedIndex, entries));
+            group.send(
+                    peer.nodeId,
+                    new Message.Relay(
+                            group.getGroupId(), term, peer.relayedIndex, log.getDigest(peer.relayedIndex), entries));
             peer.relayedIndex += entries.size();
         }
     }

@@ -18,6 +18,9 @@ final class Elections {
     private boolean yieldedToCandidate;
     private int supportedCandidateId;
 
+    /** Whether a voter has had different entries, so that the next requests ask for the digests of all uncommitted ones. */
+    private boolean hasFoundDivergence;
+
     Elections(RaftGroup group, ReplicatedLog node, GroupLog log) {
         this.group = group;
         this.node = node;
@@ -28,6 +31,7 @@ final class Elections {
 
     void onLeaderContact() {
         ballot = null;
+        hasFoundDivergence = false;
         yieldedToCandidate = false;
         supportedCandidateId = 0;
         leaderContactNanos = node.getNowNanos();
@@ -102,16 +106,32 @@ final class Elections {
         ballot = round;
         requestedIndex = log.getLastIndex();
         Message request = new Message.VoteRequest(
-                group.getGroupId(), log.getTerm(), round.electionId, preVote, log.getLastIndex(), log.getLastTerm());
+                group.getGroupId(),
+                log.getTerm(),
+                round.electionId,
+                preVote,
+                log.getLastIndex(),
+                log.getLastTerm(),
+                log.getDigest(requestedIndex),
+                hasFoundDivergence ? group.getCommitIndex() : requestedIndex);
         group.listPeerIds().forEach(peerId -> group.send(peerId, request));
         checkResult(round);
     }
 
     /** Answers a request, and enters the term of one that is not a PreVote. */
     void onVoteRequest(int senderId, Message.VoteRequest request) {
+        TailDigests tail = TailDigests.describeTail(log, group.getCommitIndex(), request);
+        boolean isDivergent = tail != null
+                && tail.getEndIndex() == request.lastIndex()
+                && tail.getDigest(request.lastIndex()) != request.digest();
         // While a writer appends to all members, any of them can be a few entries ahead of the best candidate.
-        List<LogEntry> missingEntries = log.findSuffix(request.lastIndex(), request.lastTerm(), group.getWindowBytes());
-        boolean granted = log.isCoveredBy(request.lastTerm(), request.lastIndex() + missingEntries.size());
+        List<LogEntry> missingEntries = isDivergent
+                ? List.of()
+                : log.findSuffix(request.lastIndex(), request.lastTerm(), group.getWindowBytes());
+        // Only the candidate sees all logs, so it decides whether a vote with different entries counts.
+        boolean granted = isDivergent
+                ? log.isRemovalCoveredBy(request.lastTerm(), request.lastIndex())
+                : log.isCoveredBy(request.lastTerm(), request.lastIndex() + missingEntries.size());
         boolean blank = log.isBlank();
         if (request.preVote()) {
             granted &= request.term() >= log.getTerm() && !hasLiveLeader();
@@ -141,13 +161,28 @@ final class Elections {
                         group.isConfirmed(),
                         blank,
                         !hasLiveLeader() && !log.getVoterIds().contains(node.getNodeId()),
-                        granted && !request.preVote() ? missingEntries : List.of()));
+                        granted && !request.preVote() ? missingEntries : List.of(),
+                        granted ? tail : null));
     }
 
     void onVoteResult(int senderId, Message.VoteResult result) {
         if (ballot != null && ballot.electionId == result.electionId()) {
-            log.appendSuffix(requestedIndex, result.missingEntries());
-            ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
+            TailDigests tail = result.tail();
+            TailComparison.Result comparison = tail == null
+                    ? TailComparison.Result.COVERED
+                    : ballot.tails.compareTail(senderId, tail, log, group.getCommitIndex());
+            // Another voter may have given the candidate different entries.
+            if (comparison == TailComparison.Result.COVERED
+                    && (result.missingEntries().isEmpty()
+                            || log.appendSuffix(
+                                    requestedIndex, log.getDigest(requestedIndex), result.missingEntries()))) {
+                ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
+            } else {
+                hasFoundDivergence = true;
+            }
+            if (comparison == TailComparison.Result.DIVERGENT) {
+                ballot.addDivergentVote(senderId);
+            }
             if (result.learner()) {
                 ballot.addLearner(senderId);
             }
@@ -157,7 +192,7 @@ final class Elections {
 
     private void checkResult(Ballot round) {
         if (!log.getVoterIds().contains(node.getNodeId())
-                || !round.isWon(log.getLastIndex() > 0)
+                || !(round.isWon(log.getLastIndex() > 0) || round.isWonDespiteDivergence(log.getLastIndex()))
                 || !group.mayWinElection()) {
             return;
         }

@@ -14,6 +14,7 @@ public final class EntryReader {
     private boolean reading;
     private long readingBytes;
     private long loadedIndex;
+    private long loadedDigest;
     private List<LogEntry> loadedEntries = List.of();
 
     EntryReader(RaftGroup group, WriteAheadLog wal) {
@@ -31,7 +32,7 @@ public final class EntryReader {
         loadedEntries = List.of();
         if (!loaded.isEmpty()
                 && loadedIndex == firstIndex
-                && log.contains(firstIndex + loaded.size() - 1, loaded.getLast().term())) {
+                && log.contains(firstIndex + loaded.size() - 1, loaded.getLast().term(), loadedDigest)) {
             return loaded.subList(0, (int) Math.min(loaded.size(), lastIndex - firstIndex + 1));
         }
         EntryTable table = log.getEntries();
@@ -79,6 +80,7 @@ public final class EntryReader {
             positions[offset] = table.getPosition(index);
             lengths[offset] = table.isCached(index) ? 0 : table.getBodyBytes(index);
         }
+        long lastDigest = table.getDigest(firstIndex + entries.size() - 1);
         reading = true;
         readingBytes = group.getLog().countBytes(firstIndex - 1, firstIndex + entries.size() - 1);
         wal.readBodies(positions, lengths, bodies -> {
@@ -95,6 +97,7 @@ public final class EntryReader {
                 }
             }
             loadedIndex = firstIndex;
+            loadedDigest = lastDigest;
             loadedEntries = entries;
         });
     }

@@ -23,6 +23,7 @@ final class EntryTable {
     private byte[][] bodies = new byte[INITIAL_CAPACITY][];
     private long[] positions = new long[INITIAL_CAPACITY];
     private long[] endOffsets = new long[INITIAL_CAPACITY];
+    private long[] digests = new long[INITIAL_CAPACITY];
 
     EntryTable(long firstIndex, HeaderPool headerPool) {
         this.headerPool = headerPool;
@@ -34,7 +35,7 @@ final class EntryTable {
     }
 
     /** Adds an entry whose body is cached if it has {@code bodyBytes} bytes. */
-    void add(LogEntry entry, int bodyBytes, long position) {
+    void add(LogEntry entry, int bodyBytes, long position, long digest) {
         if (count == terms.length) {
             resize(0, 2 * count);
         }
@@ -44,12 +45,17 @@ final class EntryTable {
         pooledHeaderBytes += HeaderPool.countPooledBytes(entry.header());
         bodies[count] = entry.body();
         positions[count] = position;
+        digests[count] = digest;
         endOffsets[count] = getEndOffset(getLastIndex()) + LogEntry.FIXED_BYTES + entry.header().length + bodyBytes;
         count++;
     }
 
     long getTerm(long index) {
         return terms[findSlot(index)];
+    }
+
+    long getDigest(long index) {
+        return digests[findSlot(index)];
     }
 
     boolean isMembership(long index) {
@@ -133,6 +139,7 @@ final class EntryTable {
         bodies = Arrays.copyOfRange(bodies, startSlot, endSlot);
         positions = Arrays.copyOfRange(positions, startSlot, endSlot);
         endOffsets = Arrays.copyOfRange(endOffsets, startSlot, endSlot);
+        digests = Arrays.copyOfRange(digests, startSlot, endSlot);
     }
 
     private int findSlot(long index) {

@@ -7,8 +7,11 @@ final class FollowerProgress {
 
     long nextIndex;
 
-    /** The last entry that is durable on the follower and equal to the leader's. */
+    /** The last entry that is durable on the follower and has the term of the leader's. */
     long matchIndex;
+
+    /** Limits {@code matchIndex} to the entries that are equal to the leader's. */
+    DigestMatcher digests = new DigestMatcher();
 
     /** The last entry that needs no room in the send window: acknowledged, or never sent. */
     long windowStartIndex;

@@ -13,6 +13,7 @@ final class FollowerRole {
     private long verifiedIndex;
     private long acknowledgedIndex;
     private int acknowledgedFlags;
+    private boolean hasDiverged;
 
     FollowerRole(RaftGroup group, GroupLog log, int leaderId) {
         this.group = group;
@@ -23,12 +24,24 @@ final class FollowerRole {
     /** Returns whether the log now matches the leader's up to the end of {@code append}. */
     boolean onAppend(Message.Append append) {
         sequence = Math.max(sequence, append.sequence());
-        // The entries of the snapshot are committed, so they equal the leader's.
+        long divergentIndex =
+                log.findDivergence(append.previousIndex(), append.previousTerm(), append.digest(), append.entries());
+        if (divergentIndex != GroupLog.NO_DIVERGENCE) {
+            if (log.getEntryTerm(divergentIndex) == log.getTerm()) {
+                // The other followers may have committed this member's entry, so only an election can choose.
+                hasDiverged = true;
+                return false;
+            }
+            checkUncommitted(divergentIndex);
+        }
+        // The entries of the snapshot are committed, so the leader has nothing to replace them with.
         if (append.previousIndex() >= log.getSnapshot().index()
-                && !log.contains(append.previousIndex(), append.previousTerm())) {
+                && !log.contains(append.previousIndex(), append.previousTerm(), append.digest())) {
             Snapshot snapshot = append.snapshot();
             if (snapshot == null) {
-                long index = log.findLastPossibleMatch(append.previousIndex(), append.previousTerm());
+                long index = divergentIndex == append.previousIndex()
+                        ? group.getCommitIndex()
+                        : log.findLastPossibleMatch(append.previousIndex(), append.previousTerm());
                 sendResult(append.sequence(), false, index, log.getEntryTerm(index));
                 return false;
             }
@@ -38,7 +51,7 @@ final class FollowerRole {
         long index = append.previousIndex();
         for (LogEntry entry : append.entries()) {
             index++;
-            if (index > log.getSnapshot().index() && !log.contains(index, entry.term())) {
+            if (index > log.getSnapshot().index() && (index == divergentIndex || !log.contains(index, entry.term()))) {
                 if (index <= log.getLastIndex()) {
                     checkUncommitted(index);
                     log.removeFrom(index);
@@ -52,8 +65,18 @@ final class FollowerRole {
         return true;
     }
 
-    /** A log that ends with an entry of this term matches the term's log, also beyond what the leader has sent. */
+    /** Returns whether this member and the leader have different entries of this term. */
+    boolean hasDiverged() {
+        return hasDiverged;
+    }
+
+    /** Returns the last entry that is known to equal the leader's, if the leader has one there. */
     long getVerifiedIndex() {
+        return log.getDigest(log.getLastIndex()) == 0 ? getReportableIndex() : verifiedIndex;
+    }
+
+    /** A log that ends with an entry of this term matches the leader's, also beyond what that has sent, wherever their digests do. */
+    private long getReportableIndex() {
         return log.getLastTerm() == log.getTerm() ? log.getLastIndex() : verifiedIndex;
     }
 
@@ -63,7 +86,7 @@ final class FollowerRole {
     }
 
     void acknowledge() {
-        long index = Math.min(getVerifiedIndex(), log.getDurableIndex());
+        long index = Math.min(getReportableIndex(), log.getDurableIndex());
         int flags = group.computeFlags();
         if (resultDue || index > acknowledgedIndex || flags != acknowledgedFlags) {
             sendResult(sequence, true, index, 0);
@@ -84,6 +107,7 @@ final class FollowerRole {
                         accepted,
                         index,
                         indexTerm,
+                        accepted ? log.getDigest(index) : 0,
                         group.computeFlags()));
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.log.raft;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.log.wal.Fields;
 import io.livemirror.log.wal.HeaderPool;
 import io.livemirror.log.wal.LogEntry;
@@ -8,6 +9,7 @@ import io.livemirror.log.wal.WalRecord;
 import io.livemirror.log.wal.WriteAheadLog;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * queued in the write-ahead log. There is no record of a vote, because a member votes only as it enters a term.
  */
 public final class GroupLog {
+    static final long NO_DIVERGENCE = -1;
+
     private final int groupId;
+    private final DigestFormat digestFormat;
     private final WriteAheadLog wal;
     private final HeaderPool headerPool;
     private final long maxEntryCount;
@@ -47,8 +52,9 @@ public final class GroupLog {
     /** A lower bound of the positions of all entries, while some are before {@code firstOrderedIndex}. */
     private long floorPosition;
 
-    GroupLog(int groupId, ReplicatedLog node, List<Integer> initialVoterIds) {
+    GroupLog(int groupId, ReplicatedLog node, List<Integer> initialVoterIds, DigestFormat digestFormat) {
         this.groupId = groupId;
+        this.digestFormat = digestFormat;
         wal = node.getWal();
         headerPool = node.getHeaderPool();
         maxEntryCount = node.getOptions().maxEntryCount();
@@ -71,7 +77,9 @@ public final class GroupLog {
                     firstOrderedIndex = getLastIndex() + 1;
                 }
                 floorPosition = Math.min(floorPosition, stored.position());
-                entries.add(stored.entry(), stored.bodyBytes(), stored.position());
+                long digest =
+                        computeDigest(getLastTerm(), getDigest(getLastIndex()), stored.entry(), stored::bodyChecksum);
+                entries.add(stored.entry(), stored.bodyBytes(), stored.position(), digest);
             }
         }
         durableIndex = getLastIndex();
@@ -105,6 +113,15 @@ public final class GroupLog {
     /** Returns the term of the entry at {@code index}, which is at least the snapshot's index. */
     public long getEntryTerm(long index) {
         return index == snapshot.index() ? snapshot.term() : entries.getTerm(index);
+    }
+
+    /**
+     * Returns a hash of the entries up to {@code index}, from the first in its term that {@linkplain DigestFormat#startsDigests
+     * starts digests}, or 0 if there is none. A writer can give members different entries for one index and term, so only the
+     * digest identifies an entry. An index before the snapshot gives the snapshot's digest, which matches no entry there.
+     */
+    public long getDigest(long index) {
+        return index <= snapshot.index() ? digestFormat.readSnapshotDigest(snapshot.data()) : entries.getDigest(index);
     }
 
     /** Returns whether an entry, or a snapshot of some, is synced on this node. */
@@ -167,10 +184,37 @@ public final class GroupLog {
         return index >= snapshot.index() && index <= getLastIndex() && getEntryTerm(index) == entryTerm;
     }
 
+    public boolean contains(long index, long entryTerm, long digest) {
+        return contains(index, entryTerm) && getDigest(index) == digest;
+    }
+
+    /**
+     * Returns the first index, from {@code previousIndex} to the end of {@code suffix}, at which another log has an entry of the
+     * same term with another digest, or {@link #NO_DIVERGENCE}.
+     */
+    long findDivergence(long previousIndex, long previousTerm, long previousDigest, List<LogEntry> suffix) {
+        long entryTerm = previousTerm;
+        long digest = previousDigest;
+        for (int offset = 0; offset <= suffix.size() && previousIndex + offset <= getLastIndex(); offset++) {
+            if (offset > 0) {
+                digest = computeDigest(entryTerm, digest, suffix.get(offset - 1));
+                entryTerm = suffix.get(offset - 1).term();
+            }
+            if (contains(previousIndex + offset, entryTerm) && getDigest(previousIndex + offset) != digest) {
+                return previousIndex + offset;
+            }
+        }
+        return NO_DIVERGENCE;
+    }
+
     /** Returns whether a log that ends with this entry has every committed entry that this member has ever had. */
     boolean isCoveredBy(long lastTerm, long lastIndex) {
         return (lastTerm > getLastTerm() || (lastTerm == getLastTerm() && lastIndex >= getLastIndex()))
-                && (lastTerm > removalTerm || (lastTerm == removalTerm && lastIndex >= removalIndex));
+                && isRemovalCoveredBy(lastTerm, lastIndex);
+    }
+
+    boolean isRemovalCoveredBy(long lastTerm, long lastIndex) {
+        return lastTerm > removalTerm || (lastTerm == removalTerm && lastIndex >= removalIndex);
     }
 
     /**
@@ -193,11 +237,18 @@ public final class GroupLog {
                 : List.of();
     }
 
-    /** Appends those of {@code suffix}, which follows {@code previousIndex} in the last entry's term, that the log lacks. */
-    void appendSuffix(long previousIndex, List<LogEntry> suffix) {
+    /**
+     * Appends those of {@code suffix}, which follows {@code previousIndex} in the last entry's term, that the log lacks. Returns
+     * false, and appends none, if the two logs diverge.
+     */
+    boolean appendSuffix(long previousIndex, long previousDigest, List<LogEntry> suffix) {
+        if (findDivergence(previousIndex, getLastTerm(), previousDigest, suffix) != NO_DIVERGENCE) {
+            return false;
+        }
         for (long offset = getLastIndex() - previousIndex; offset >= 0 && offset < suffix.size(); offset++) {
             append(suffix.get((int) offset));
         }
+        return true;
     }
 
     /** Returns the voters that were in effect at {@code index}. */
@@ -226,14 +277,18 @@ public final class GroupLog {
             blank = false;
             saveState(false);
         }
-        entries.add(entry, entry.body().length, --lastWriteId);
+        entries.add(
+                entry,
+                entry.body().length,
+                --lastWriteId,
+                computeDigest(getLastTerm(), getDigest(getLastIndex()), entry));
         wal.append(new WalRecord.Entry(groupId, getLastIndex(), entry, lastWriteId));
         if (entry.membership()) {
             refreshMembership();
         }
     }
 
-    /** Removes the entries from {@code index} on. The next append, of another term, makes that durable. */
+    /** Removes the entries from {@code index} on. The next append makes that durable. */
     void removeFrom(long index) {
         entries.removeFrom(index);
         durableIndex = Math.min(durableIndex, index - 1);
@@ -311,6 +366,24 @@ public final class GroupLog {
     void setFloorPosition(long position, long orderedIndex) {
         floorPosition = position;
         firstOrderedIndex = orderedIndex;
+    }
+
+    private long computeDigest(long previousTerm, long previousDigest, LogEntry entry) {
+        return computeDigest(previousTerm, previousDigest, entry, () -> Checksums.computeChecksum(entry.body()));
+    }
+
+    private long computeDigest(long previousTerm, long previousDigest, LogEntry entry, IntSupplier bodyChecksum) {
+        long seed = entry.term() == previousTerm ? previousDigest : 0;
+        if (seed == 0 && (entry.membership() || !digestFormat.startsDigests(entry.header()))) {
+            return 0;
+        }
+        long headerChecksum =
+                (entry.membership() ? DigestFormat.NONE : digestFormat).computeHeaderChecksum(entry.header());
+        // Each step is a bijection, so logs that have diverged keep different digests.
+        long digest = (seed ^ (headerChecksum << Integer.SIZE | Integer.toUnsignedLong(bodyChecksum.getAsInt())))
+                * 0x9E3779B97F4A7C15L;
+        digest = (digest ^ (digest >>> Integer.SIZE)) * 0xBF58476D1CE4E5B9L;
+        return digest == 0 ? 1 : digest;
     }
 
     private long saveState(boolean discardsEntries) {

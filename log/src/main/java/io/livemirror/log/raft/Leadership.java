@@ -76,7 +76,7 @@ final class Leadership {
 
     /** Makes the change that has waited for the end of a delegation, and returns whether there was one. */
     boolean resumeMembershipChange() {
-        if (!hasPendingMembershipChange || group.isDelegated() || !isMembershipCommitted()) {
+        if (!hasPendingMembershipChange || !group.isDelegationCommitted() || !isMembershipCommitted()) {
             return false;
         }
         changeMembership();
@@ -164,6 +164,7 @@ final class Leadership {
             // In a delegated log, a follower can be ahead.
             long index = Math.min(result.index(), log.getLastIndex());
             follower.matchIndex = Math.max(follower.matchIndex, index);
+            follower.digests.addReport(result.index(), result.digest());
             follower.windowStartIndex = Math.max(follower.windowStartIndex, index);
             follower.nextIndex = Math.max(follower.nextIndex, index + 1);
         } else if (result.sequence() >= follower.rewindSequence) {
@@ -249,8 +250,8 @@ final class Leadership {
             return;
         }
         List<Integer> voterIds = transfer.isInProgress() ? null : controller.chooseNextVoters();
-        hasPendingMembershipChange = voterIds != null && group.isDelegated();
-        if (voterIds != null && !group.isDelegated()) {
+        hasPendingMembershipChange = voterIds != null && !group.isDelegationCommitted();
+        if (voterIds != null && !hasPendingMembershipChange) {
             appendMembership(voterIds);
         }
     }
@@ -263,10 +264,14 @@ final class Leadership {
         }
         for (FollowerProgress follower : followers) {
             if (voterIds.contains(follower.nodeId) && follower.hasFlag(MemberFlags.CONFIRMED)) {
-                indexes[voterCount++] = follower.matchIndex;
+                indexes[voterCount++] = computeVerifiedIndex(follower);
             }
         }
         return selectMajorityIndex(indexes);
+    }
+
+    private long computeVerifiedIndex(FollowerProgress follower) {
+        return Math.min(follower.matchIndex, follower.digests.computeMatchedIndex(log));
     }
 
     /** Returns the highest index that a majority of {@code indexes} has reached. */
@@ -308,6 +313,7 @@ final class Leadership {
         follower.currentTickCount = follower.incarnation == 0 ? follower.currentTickCount : 0;
         follower.incarnation = result.incarnation();
         follower.matchIndex = 0;
+        follower.digests = new DigestMatcher();
         follower.confirmationIndex = log.getLastIndex();
         follower.confirmationSequence = lastSequence + 1;
         if (!MemberFlags.contains(result.flags(), MemberFlags.CONFIRMED)) {
@@ -331,7 +337,7 @@ final class Leadership {
     private boolean canConfirm(FollowerProgress follower) {
         if (follower.incarnation == 0
                 || follower.hasFlag(MemberFlags.CONFIRMED)
-                || follower.matchIndex < follower.confirmationIndex) {
+                || computeVerifiedIndex(follower) < follower.confirmationIndex) {
             return false;
         }
         int witnessCount = 1;
@@ -397,6 +403,7 @@ final class Leadership {
                         ++lastSequence,
                         previousIndex,
                         log.getEntryTerm(previousIndex),
+                        log.getDigest(previousIndex),
                         group.getCommitIndex(),
                         confirms ? follower.incarnation : 0,
                         snapshot,

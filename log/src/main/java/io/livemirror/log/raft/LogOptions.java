@@ -18,7 +18,7 @@ public record LogOptions(
     /** Below this, the segments that are partly live would be a large part of the budget. */
     public static final long MIN_BUDGET_BYTES = 512 << 20;
 
-    static final int HEAP_BYTES_PER_ENTRY = 150;
+    static final int HEAP_BYTES_PER_ENTRY = 160;
     /** A group holds a window for replay and one for replication, and a read adds a part of one to each. */
     private static final double BODY_BYTES_PER_WINDOW_BYTE = 2.4;
 

@@ -40,6 +40,9 @@ final class MemberFlags {
     /** It has no steady {@link WriterContact}. A member of release 0.3.0 sets neither this nor {@link #HEARS_WRITER}. */
     static final int LACKS_WRITER = 1 << 14;
 
+    /** The writer has given it and the leader different entries. */
+    static final int DIVERGED = 1 << 15;
+
     private MemberFlags() {}
 
     static boolean contains(int flags, int flag) {

@@ -11,10 +11,16 @@ sealed interface Message {
     /** Returns the sender's current term. */
     long term();
 
+    /** Returns the sender's {@linkplain GroupLog#getDigest digest} at the index that the message's type defines, or 0. */
+    default long digest() {
+        return 0;
+    }
+
     /**
      * Entries, or a heartbeat.
      *
      * @param sequence increases with each message of the leader in this term
+     * @param digest at {@code previousIndex}
      * @param confirmedIncarnation the incarnation of the receiver that the leader confirms, or 0
      * @param snapshot replaces the receiver's log if that lacks the entry at {@code previousIndex}
      */
@@ -24,6 +30,7 @@ sealed interface Message {
             long sequence,
             long previousIndex,
             long previousTerm,
+            long digest,
             long commitIndex,
             long confirmedIncarnation,
             @Nullable Snapshot snapshot,
@@ -36,6 +43,7 @@ sealed interface Message {
      * @param incarnation a random number that changes whenever the follower may have lost state
      * @param index if accepted, the last durable entry that matches the leader; otherwise the last that might match
      * @param indexTerm if not accepted, the term of the entry at {@code index}
+     * @param digest if accepted, at {@code index}
      * @param flags see {@link MemberFlags}
      */
     record AppendResult(
@@ -46,17 +54,32 @@ sealed interface Message {
             boolean accepted,
             long index,
             long indexTerm,
+            long digest,
             int flags)
             implements Message {}
 
-    /** What a voter has of a delegated log, whose last entry is of this term; see {@link Delegation}. */
-    record Notice(int groupId, long term, long durableIndex, long lastIndex, int flags) implements Message {}
+    /** What a voter has of a delegated log, whose last entry is of this term; see {@link Delegation}. {@code digest} is at {@code durableIndex}. */
+    record Notice(int groupId, long term, long durableIndex, long digest, long lastIndex, int flags)
+            implements Message {}
 
-    /** Entries of this term from a follower that has them from the writer. */
-    record Relay(int groupId, long term, long previousIndex, List<LogEntry> entries) implements Message {}
+    /** Entries of this term from a follower that has them from the writer. {@code digest} is at {@code previousIndex}. */
+    record Relay(int groupId, long term, long previousIndex, long digest, List<LogEntry> entries) implements Message {}
 
-    /** Asks for a vote in {@code term}, or if {@code preVote}, whether one would be granted in the next term. */
-    record VoteRequest(int groupId, long term, long electionId, boolean preVote, long lastIndex, long lastTerm)
+    /**
+     * Asks for a vote in {@code term}, or if {@code preVote}, whether one would be granted in the next term.
+     *
+     * @param digest at {@code lastIndex}
+     * @param firstDigestIndex the first entry whose digest the candidate needs
+     */
+    record VoteRequest(
+            int groupId,
+            long term,
+            long electionId,
+            boolean preVote,
+            long lastIndex,
+            long lastTerm,
+            long digest,
+            long firstDigestIndex)
             implements Message {}
 
     /**
@@ -74,7 +97,8 @@ sealed interface Message {
             boolean confirmed,
             boolean blank,
             boolean learner,
-            List<LogEntry> missingEntries)
+            List<LogEntry> missingEntries,
+            @Nullable TailDigests tail)
             implements Message {}
 
     /** Tells a follower that has the leader's whole log to start an election now. */

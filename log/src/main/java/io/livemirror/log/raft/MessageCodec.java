@@ -17,7 +17,14 @@ final class MessageCodec {
     private static final byte REMOVE = 6;
     private static final byte NOTICE = 7;
     private static final byte RELAY = 8;
-    private static final int MAX_FIXED_BYTES = 64;
+
+    /** Marks the type of a message whose fields follow a digest. Only logs at feature level 2 have digests. */
+    private static final int DIGEST_FLAG = 0x10;
+
+    /** Marks the type of a vote that ends with {@link TailDigests}. */
+    private static final int TAIL_FLAG = 0x20;
+
+    private static final int MAX_FIXED_BYTES = 72;
 
     private MessageCodec() {}
 
@@ -25,6 +32,8 @@ final class MessageCodec {
         int byteCount = MAX_FIXED_BYTES;
         if (message instanceof Message.VoteResult result) {
             byteCount += countEntryBytes(result.missingEntries());
+            TailDigests tail = result.tail();
+            byteCount += tail == null ? 0 : tail.getEncodedBytes();
         } else if (message instanceof Message.Relay relay) {
             byteCount += countEntryBytes(relay.entries());
         } else if (message instanceof Message.Append append) {
@@ -60,38 +69,55 @@ final class MessageCodec {
         switch (message) {
             case Message.Append append -> encodeAppend(append, target);
             case Message.AppendResult result -> {
-                target.put(APPEND_RESULT).putLong(result.sequence()).putLong(result.incarnation());
+                putType(target, APPEND_RESULT, result)
+                        .putLong(result.sequence())
+                        .putLong(result.incarnation());
                 Fields.putBoolean(target, result.accepted());
                 target.putLong(result.index()).putLong(result.indexTerm()).putInt(result.flags());
             }
             case Message.VoteRequest request -> {
-                target.put(VOTE_REQUEST).putLong(request.electionId());
+                putType(target, VOTE_REQUEST, request).putLong(request.electionId());
                 Fields.putBoolean(target, request.preVote());
                 target.putLong(request.lastIndex()).putLong(request.lastTerm());
+                if (request.digest() != 0) {
+                    target.putLong(request.firstDigestIndex());
+                }
             }
             case Message.VoteResult result -> {
-                target.put(VOTE_RESULT).putLong(result.electionId());
+                TailDigests tail = result.tail();
+                putType(target, VOTE_RESULT | (tail == null ? 0 : TAIL_FLAG), result)
+                        .putLong(result.electionId());
                 Fields.putBoolean(target, result.granted());
                 Fields.putBoolean(target, result.confirmed());
                 Fields.putBoolean(target, result.blank());
                 Fields.putBoolean(target, result.learner());
                 encodeEntries(result.missingEntries(), target);
+                if (tail != null) {
+                    tail.encode(target);
+                }
             }
             case Message.Notice notice ->
-                target.put(NOTICE)
+                putType(target, NOTICE, notice)
                         .putLong(notice.durableIndex())
                         .putLong(notice.lastIndex())
                         .putInt(notice.flags());
             case Message.Relay relay ->
-                encodeEntries(relay.entries(), target.put(RELAY).putLong(relay.previousIndex()));
+                encodeEntries(relay.entries(), putType(target, RELAY, relay).putLong(relay.previousIndex()));
             case Message.TakeLeadership _ -> target.put(TAKE_LEADERSHIP);
             case Message.Remove remove -> target.put(REMOVE).putLong(remove.commitIndex());
         }
     }
 
+    private static ByteBuffer putType(ByteBuffer target, int type, Message message) {
+        return message.digest() == 0
+                ? target.put((byte) type)
+                : target.put((byte) (type | DIGEST_FLAG)).putLong(message.digest());
+    }
+
     private static Message decodeFields(int groupId, long term, ByteBuffer source) {
         byte type = source.get();
-        return switch (type) {
+        long digest = (type & DIGEST_FLAG) == 0 ? 0 : source.getLong();
+        return switch (type & ~(DIGEST_FLAG | TAIL_FLAG)) {
             case APPEND ->
                 new Message.Append(
                         groupId,
@@ -99,6 +125,7 @@ final class MessageCodec {
                         source.getLong(),
                         source.getLong(),
                         source.getLong(),
+                        digest,
                         source.getLong(),
                         source.getLong(),
                         Fields.getBoolean(source) ? Snapshot.decode(source) : null,
@@ -112,10 +139,18 @@ final class MessageCodec {
                         Fields.getBoolean(source),
                         source.getLong(),
                         source.getLong(),
+                        digest,
                         source.getInt());
             case VOTE_REQUEST ->
                 new Message.VoteRequest(
-                        groupId, term, source.getLong(), Fields.getBoolean(source), source.getLong(), source.getLong());
+                        groupId,
+                        term,
+                        source.getLong(),
+                        Fields.getBoolean(source),
+                        source.getLong(),
+                        source.getLong(),
+                        digest,
+                        digest == 0 ? 0 : source.getLong());
             case VOTE_RESULT ->
                 new Message.VoteResult(
                         groupId,
@@ -125,9 +160,11 @@ final class MessageCodec {
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
-                        decodeEntries(source));
-            case NOTICE -> new Message.Notice(groupId, term, source.getLong(), source.getLong(), source.getInt());
-            case RELAY -> new Message.Relay(groupId, term, source.getLong(), decodeEntries(source));
+                        decodeEntries(source),
+                        (type & TAIL_FLAG) == 0 ? null : TailDigests.decode(source));
+            case NOTICE ->
+                new Message.Notice(groupId, term, source.getLong(), digest, source.getLong(), source.getInt());
+            case RELAY -> new Message.Relay(groupId, term, source.getLong(), digest, decodeEntries(source));
             case TAKE_LEADERSHIP -> new Message.TakeLeadership(groupId, term);
             case REMOVE -> new Message.Remove(groupId, term, source.getLong());
             default ->
@@ -136,7 +173,7 @@ final class MessageCodec {
     }
 
     private static void encodeAppend(Message.Append append, ByteBuffer target) {
-        target.put(APPEND)
+        putType(target, APPEND, append)
                 .putLong(append.sequence())
                 .putLong(append.previousIndex())
                 .putLong(append.previousTerm())

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's member of one Raft group. Only the log thread uses it.
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * listener, which may append entries, and sends its messages.
  */
 public final class RaftGroup {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
+
     /** An election takes fewer heartbeat intervals than this. */
     private static final int LEADERLESS_TICK_COUNT = 30;
 
@@ -46,6 +50,7 @@ public final class RaftGroup {
     private long confirmedIndex;
     private long delegatedTerm = -1;
     private long delegationIndex;
+    private long delegationEndIndex;
     private long sealingTerm;
     private long tenure;
     private @Nullable Leadership sealedLeadership;
@@ -54,13 +59,13 @@ public final class RaftGroup {
     private boolean changed;
     private boolean dropped;
 
-    RaftGroup(int groupId, ReplicatedLog node, TargetMembership target, boolean confirmed) {
+    RaftGroup(int groupId, ReplicatedLog node, TargetMembership target, boolean confirmed, DigestFormat digestFormat) {
         this.groupId = groupId;
         this.node = node;
         this.target = target;
         this.confirmed = confirmed;
         incarnation = node.getRandom().nextLong() | 1;
-        log = new GroupLog(groupId, node, target.initialVoterIds());
+        log = new GroupLog(groupId, node, target.initialVoterIds(), digestFormat);
         commitIndex = log.getSnapshot().index();
         elections = new Elections(this, node, log);
         relocator = new EntryRelocator(this, node);
@@ -181,11 +186,12 @@ public final class RaftGroup {
     /**
      * Sets whether the log, as it ends now, is <em>delegated</em>: an entry of this term has given the choice of the next
      * entries to one writer outside the group, and no later entry has ended that. Any member then appends them by itself,
-     * and the application guarantees that all members compute equivalent entries for an index. The writer
+     * and an entry is committed once a majority has stored it with the same {@linkplain GroupLog#getDigest digest}. The writer
      * starts only after the leader has committed the delegating entry. A new term ends a delegation.
      */
     public void setDelegated(boolean isDelegated) {
         delegationIndex = isDelegated() ? delegationIndex : log.getLastIndex();
+        delegationEndIndex = isDelegated() ? log.getLastIndex() : delegationEndIndex;
         delegatedTerm = isDelegated ? getTerm() : -1;
         if (isDelegated && findDelegation() == null && log.getVoterIds().contains(node.getNodeId())) {
             delegation = new Delegation(this, node);
@@ -398,12 +404,13 @@ public final class RaftGroup {
             case Message.VoteResult result -> elections.onVoteResult(senderId, result);
             case Message.Append append when current -> onAppend(senderId, append);
             case Message.Append _ ->
-                send(senderId, new Message.AppendResult(groupId, getTerm(), -1, incarnation, false, 0, 0, 0));
+                send(senderId, new Message.AppendResult(groupId, getTerm(), -1, incarnation, false, 0, 0, 0, 0));
             case Message.AppendResult result
             when current && leadership != null -> leadership.onAppendResult(senderId, result);
             case Message.Notice notice when current -> onNotice(senderId, notice);
             case Message.Relay relay
-            when current && log.getLastTerm() == getTerm() -> log.appendSuffix(relay.previousIndex(), relay.entries());
+            when current && log.getLastTerm() == getTerm() ->
+                log.appendSuffix(relay.previousIndex(), relay.digest(), relay.entries());
             case Message.TakeLeadership _ when current -> elections.startRound(false);
             case Message.Remove remove when current -> onRemove(remove);
             default -> {}
@@ -428,6 +435,15 @@ public final class RaftGroup {
             if (current.isLeaderTooFarBehind()) {
                 elections.startRound(false);
             }
+        }
+        List<Integer> divergedIds =
+                leadership == null ? List.of() : leadership.listFollowersWithFlag(MemberFlags.DIVERGED);
+        if (!divergedIds.isEmpty() && !node.isDiskStalled()) {
+            LOGGER.warn(
+                    "The sender of sourceId={}, or its network, gave nodeIds={} other bytes for a batch than this node. An election chooses one copy.",
+                    groupId,
+                    divergedIds);
+            sealTerm();
         }
         if (leadership != null && !leadership.tick()) {
             resign();
@@ -492,6 +508,14 @@ public final class RaftGroup {
     /** Returns, on a leader, whether the writer may have chosen entries that this log lacks. */
     boolean hasActiveWriter() {
         return isDelegated() && commitIndex >= delegationIndex;
+    }
+
+    /**
+     * Returns, on a leader, whether it has no writer and has committed the entries of the last one. Until then the other voters
+     * can have committed different ones, which a change of voters could lose.
+     */
+    boolean isDelegationCommitted() {
+        return !isDelegated() && commitIndex >= delegationEndIndex;
     }
 
     /** Returns null unless this voter's log is or was delegated, in this term and with these voters. */
@@ -563,6 +587,7 @@ public final class RaftGroup {
         confirmed = true;
         commitIndex = Math.max(commitIndex, log.getSnapshot().index());
         followerRole = null;
+        delegationEndIndex = 0;
         tenure = sealingTerm == getTerm() ? tenure : getTerm();
         leadership = new Leadership(this, node, log, voterIds);
         if (sealingTerm == getTerm() && sealedLeadership != null) {
@@ -607,6 +632,7 @@ public final class RaftGroup {
                 | (current != null && current.isLagging() ? MemberFlags.AVOIDS_LEADERSHIP : 0)
                 | (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)
                 | (isConnectorCutOff ? MemberFlags.CONNECTOR_CUT_OFF : 0)
+                | (followerRole != null && followerRole.hasDiverged() ? MemberFlags.DIVERGED : 0)
                 | (confirmed ? MemberFlags.CONFIRMED : 0);
     }
 

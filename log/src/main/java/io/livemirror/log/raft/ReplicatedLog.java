@@ -93,9 +93,9 @@ public final class ReplicatedLog implements Closeable {
      * @param isNew whether the group was created after this process started, so that no earlier process on this node
      *     can have been a member
      */
-    public RaftGroup openGroup(int groupId, TargetMembership target, boolean isNew) {
+    public RaftGroup openGroup(int groupId, TargetMembership target, boolean isNew, DigestFormat digestFormat) {
         RaftGroup group = new RaftGroup(
-                groupId, this, target, isNew && target.initialVoterIds().contains(nodeId));
+                groupId, this, target, isNew && target.initialVoterIds().contains(nodeId), digestFormat);
         groups.put(groupId, group);
         group.markChanged();
         return group;

@@ -12,7 +12,7 @@ public final class RecoveredGroup {
     private byte[] state = LogEntry.NO_BYTES;
 
     /** An entry without its body, which {@link WriteAheadLog#readBodies} finds at {@code position}. */
-    public record StoredEntry(LogEntry entry, int bodyBytes, long position) {}
+    public record StoredEntry(LogEntry entry, int bodyBytes, long position, int bodyChecksum) {}
 
     public byte[] getState() {
         return state;

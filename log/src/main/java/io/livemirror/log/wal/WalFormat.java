@@ -62,7 +62,11 @@ final class WalFormat {
 
     /** Includes {@code position}, so that a body of another generation of the file does not match. */
     static int computeBodyChecksum(byte[] body, long position) {
-        return Checksums.computeChecksum(body) ^ Long.hashCode(position * 0x9E3779B97F4A7C15L);
+        return Checksums.computeChecksum(body) ^ hashPosition(position);
+    }
+
+    static int hashPosition(long position) {
+        return Long.hashCode(position * 0x9E3779B97F4A7C15L);
     }
 
     /** Completes the frame whose payload ends at the buffer's position, and prepares the buffer for writing. */

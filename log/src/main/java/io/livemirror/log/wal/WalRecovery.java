@@ -192,9 +192,9 @@ final class WalRecovery {
                 headerPool.acquireHeader(Fields.getBytes(frame)),
                 LogEntry.NO_BYTES);
         int bodyBytes = frame.getInt();
-        group.applyEntry(
-                index, new RecoveredGroup.StoredEntry(entry, bodyBytes, framePosition + frame.position()), isCopy);
-        frame.position(frame.position() + bodyBytes + Integer.BYTES);
+        long position = framePosition + frame.position();
+        int bodyChecksum = frame.position(frame.position() + bodyBytes).getInt() ^ WalFormat.hashPosition(position);
+        group.applyEntry(index, new RecoveredGroup.StoredEntry(entry, bodyBytes, position, bodyChecksum), isCopy);
     }
 
     private RecoveredGroup findOrCreateGroup(int groupId) {

@@ -44,7 +44,8 @@ class LeadershipTransferTest implements Clock {
                 Disk.LOCAL, directory, this, new SplittableRandom(1), Runnable::run, Runnable::run, Runnable::run);
         try (ReplicatedLog node = new ReplicatedLog(environment, transport, LogOptions.createDefault(), true)) {
             List<Integer> memberIds = List.of(1, 2, 3);
-            RaftGroup group = node.openGroup(1, new TargetMembership(memberIds, memberIds, List.of(1, 2)), true);
+            RaftGroup group = node.openGroup(
+                    1, new TargetMembership(memberIds, memberIds, List.of(1, 2)), true, DigestFormat.NONE);
             for (int count = 0; count < 20; count++) {
                 nowNanos += 100_000_000;
                 group.recordWriterMessage();

@@ -105,8 +105,11 @@ class SendWindowsTest implements Clock {
             log = new ReplicatedLog(
                     environment, this, new LogOptions(4 << 20, 1 << 30, 10_000, TOTAL_WINDOW_BYTES, 600_000_000), true);
             for (int groupId = 1; groupId <= GROUP_COUNT; groupId++) {
-                groups.add(
-                        log.openGroup(groupId, new TargetMembership(List.of(1, 2), List.of(1, 2), List.of(1)), true));
+                groups.add(log.openGroup(
+                        groupId,
+                        new TargetMembership(List.of(1, 2), List.of(1, 2), List.of(1)),
+                        true,
+                        DigestFormat.NONE));
             }
         }
 

@@ -2,8 +2,10 @@ package io.livemirror.cluster.source.entry;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SequenceWriter;
+import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.log.raft.DigestFormat;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.wal.Fields;
 import java.io.ByteArrayOutputStream;
@@ -19,7 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes entry headers and snapshots. Each starts with a format version; the write-ahead log adds the checksums. */
 public final class SourceEntryCodec {
+    public static final DigestFormat DIGEST_FORMAT = new SourceDigestFormat();
+
     private static final byte VERSION = 2;
+
+    /** The version of an Open entry that starts digests, and of a snapshot that ends with one. */
+    private static final byte DIGEST_VERSION = 3;
+
     private static final byte CHANGES = 1;
     private static final byte ABANDON = 2;
     private static final byte TABLES = 3;
@@ -83,6 +91,12 @@ public final class SourceEntryCodec {
         return header;
     }
 
+    public static byte[] encodeOpen(SourceEntry.Open open, boolean startsDigests) {
+        byte[] header = encode(open);
+        header[0] = startsDigests ? DIGEST_VERSION : VERSION;
+        return header;
+    }
+
     /** Returns the entry at {@code index}, or null if that is a membership entry. */
     public static @Nullable SourceEntry findEntry(GroupLog log, long index) {
         byte[] header = log.findHeader(index);
@@ -139,6 +153,18 @@ public final class SourceEntryCodec {
         return Arrays.copyOf(target.array(), target.position());
     }
 
+    /** Also encodes the {@code digest} of the last entry that the snapshot replaces, unless that is 0. */
+    public static byte[] encodeSnapshot(SourceSnapshot snapshot, long digest) {
+        byte[] data = encodeSnapshot(snapshot);
+        return digest == 0
+                ? data
+                : ByteBuffer.allocate(data.length + Long.BYTES)
+                        .put(data)
+                        .putLong(digest)
+                        .put(0, DIGEST_VERSION)
+                        .array();
+    }
+
     public static SourceSnapshot decodeSnapshot(byte[] data) {
         if (data.length == 0) {
             return new SourceSnapshot(SourceState.INITIAL, null);
@@ -187,7 +213,7 @@ public final class SourceEntryCodec {
     private static ByteBuffer openVersioned(byte[] encoded) {
         ByteBuffer source = ByteBuffer.wrap(encoded);
         byte version = source.get();
-        if (version < 1 || version > VERSION) {
+        if (version < 1 || version > DIGEST_VERSION) {
             throw LivemirrorException.createUnsupported("a log entry with formatVersion=" + version);
         }
         return source;
@@ -195,5 +221,35 @@ public final class SourceEntryCodec {
 
     private static String getText(ByteBuffer source) {
         return new String(Fields.getBytes(source), StandardCharsets.UTF_8);
+    }
+
+    private static final class SourceDigestFormat implements DigestFormat {
+        @Override
+        public boolean startsDigests(byte[] header) {
+            return header[0] >= DIGEST_VERSION && header[1] == OPEN;
+        }
+
+        /** Leaves out the contact, which each member records for itself. */
+        @Override
+        public int computeHeaderChecksum(byte[] header) {
+            if (header[1] != CHANGES) {
+                return Checksums.computeChecksum(header);
+            }
+            byte[] common = header.clone();
+            int offset = header.length - SourceProgress.ENCODED_BYTES;
+            Arrays.fill(
+                    common,
+                    offset + SourceProgress.CONTACT_START_OFFSET,
+                    offset + SourceProgress.CONTACT_END_OFFSET,
+                    (byte) 0);
+            return Checksums.computeChecksum(common);
+        }
+
+        @Override
+        public long readSnapshotDigest(byte[] data) {
+            return data.length > 0 && data[0] == DIGEST_VERSION
+                    ? ByteBuffer.wrap(data).getLong(data.length - Long.BYTES)
+                    : 0;
+        }
     }
 }

@@ -22,6 +22,11 @@ public record SourceProgress(
             0, Long.MIN_VALUE, Long.MIN_VALUE, 0, new Contact(0, 0, Long.MIN_VALUE), SenderPosition.NONE);
     public static final int ENCODED_BYTES = 8 * Long.BYTES + Integer.BYTES;
 
+    /** Where the encoded {@code contact} starts and ends. */
+    static final int CONTACT_START_OFFSET = 4 * Long.BYTES;
+
+    static final int CONTACT_END_OFFSET = CONTACT_START_OFFSET + Integer.BYTES + 2 * Long.BYTES;
+
     /**
      * A moment on the {@link SteadyClock} of {@code nodeId}, which is 0 before the first contact.
      *

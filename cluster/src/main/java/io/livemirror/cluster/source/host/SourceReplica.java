@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
 import io.livemirror.cluster.source.SourceStatus;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.ingest.ControlWriter;
@@ -72,7 +73,8 @@ final class SourceReplica {
     SourceReplica(SourceNode node, ReplicatedLog log, SourceDefinition definition, boolean isNew) {
         this.node = node;
         this.definition = definition;
-        group = log.openGroup(definition.id(), createTarget(definition.placement()), isNew);
+        group = log.openGroup(
+                definition.id(), createTarget(definition.placement()), isNew, SourceEntryCodec.DIGEST_FORMAT);
         committed = new CommittedLog(group);
         tail = new LogTail(group, node.getNodeId(), node.getExchange()::getHorizonMicros);
         ingest = new IngestCoordinator(group, tail, node.getIngestEnvironment());

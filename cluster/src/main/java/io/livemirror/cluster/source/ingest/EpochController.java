@@ -199,7 +199,10 @@ final class EpochController {
         lastOpenMicros = nowMicros;
         Epoch epoch = getEpoch();
         RemoteStream sender = streams.get(epoch.open().senderId());
-        boolean needsClose = candidate != null || hasLocalCandidate || group.hasPendingMembershipChange();
+        boolean needsClose = candidate != null
+                || hasLocalCandidate
+                || group.hasPendingMembershipChange()
+                || (!tail.hasDigest() && supportsDigests());
         if (needsClose && !hasSentOpened) {
             // Nobody knows the epoch's id, so no member can have an item of it.
             tail.appendEntry(new SourceEntry.Close(), LogEntry.NO_BYTES);
@@ -295,8 +298,12 @@ final class EpochController {
                 request.attemptNumber(),
                 resumes ? request.streamId() : epochId,
                 environment.random().nextLong());
-        tail.appendEntry(open, LogEntry.NO_BYTES);
+        tail.appendOpen(open, senderId != 0 && supportsDigests());
         return open;
+    }
+
+    private boolean supportsDigests() {
+        return environment.catalogs().getCatalog().features().hasLevel2();
     }
 
     private Epoch getEpoch() {

@@ -5,6 +5,7 @@ import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -26,6 +27,7 @@ public final class LogTail {
     private SourceState state = SourceState.INITIAL;
     private long index = -1;
     private long entryTerm;
+    private long digest;
 
     private record DecodedBody(long index, ChangeBatch batch) {}
 
@@ -58,7 +60,7 @@ public final class LogTail {
 
     /** Reads the entries that other members have sent. */
     void followLog(SourceState committedState) {
-        if (!log.contains(index, entryTerm)) {
+        if (!log.contains(index, entryTerm, digest)) {
             state = committedState;
             index = group.getCommitIndex();
             sourceClock = null;
@@ -76,7 +78,20 @@ public final class LogTail {
 
     /** Appends an entry as the leader, or the sender's next item as any member, and returns its index. */
     long appendEntry(SourceEntry entry, byte[] body) {
-        index = group.append(SourceEntryCodec.encode(entry), body);
+        return appendEncoded(entry, SourceEntryCodec.encode(entry), body);
+    }
+
+    /** Appends {@code open} as the leader. If it {@code startsDigests}, the members compare the entries after it. */
+    void appendOpen(SourceEntry.Open open, boolean startsDigests) {
+        appendEncoded(open, SourceEntryCodec.encodeOpen(open, startsDigests), LogEntry.NO_BYTES);
+    }
+
+    boolean hasDigest() {
+        return digest != 0;
+    }
+
+    private long appendEncoded(SourceEntry entry, byte[] header, byte[] body) {
+        index = group.append(header, body);
         applyEntry(entry);
         publishEnd();
         return index;
@@ -104,6 +119,7 @@ public final class LogTail {
 
     private void publishEnd() {
         entryTerm = log.getEntryTerm(index);
+        digest = log.getDigest(index);
         group.setDelegated(
                 state.epoch().isOpenIn(group.getTerm()) && state.epoch().open().senderId() != 0);
     }

@@ -153,7 +153,9 @@ public final class CommittedLog {
                 ? SourceSnapshot.computeState(log, cutIndex)
                 : nearest.getValue().applyRange(log, nearest.getKey(), cutIndex);
         savedStates.headMap(cutIndex, true).clear();
-        group.compact(cutIndex, SourceEntryCodec.encodeSnapshot(new SourceSnapshot(cutState, checkpointName)));
+        group.compact(
+                cutIndex,
+                SourceEntryCodec.encodeSnapshot(new SourceSnapshot(cutState, checkpointName), log.getDigest(cutIndex)));
     }
 
     private void apply(SourceEntry entry) {

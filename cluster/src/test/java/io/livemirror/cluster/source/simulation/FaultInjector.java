@@ -1,5 +1,7 @@
 package io.livemirror.cluster.source.simulation;
 
+import io.livemirror.protocol.change.BatchPart;
+import io.livemirror.protocol.ingest.StreamMessage.Item;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -52,6 +54,7 @@ final class FaultInjector {
                 this::pauseSender,
                 this::limitSenderBandwidth,
                 this::blockSender,
+                this::sendDifferentItems,
                 _ -> cluster.prices.changeDefinition(),
                 _ -> cluster.addColumn());
         // Each seed uses a subset, so that some runs repeat a few kinds of fault many times.
@@ -270,6 +273,32 @@ final class FaultInjector {
             client.blockedNodeIds.add(node.id);
             scheduleRepair(() -> client.blockedNodeIds.remove(node.id));
         }
+    }
+
+    /** Gives members a batch with other padding, or the end of the epoch instead. The sender's model holds for each version. */
+    private void sendDifferentItems(SimulatedNode unused) {
+        SimulatedSender sender = scheduler.drawElement(cluster.senders);
+        SimulatedClient client = sender.client;
+        if (client == null) {
+            return;
+        }
+        double probability = scheduler.drawChance(0.5) ? 0.8 : 0.1;
+        client.itemRewriter = (_, item) -> {
+            if (!cluster.logChecker.hasDigests(sender.sourceId, item.epochId()) || !scheduler.drawChance(probability)) {
+                return item;
+            }
+            byte[] bytes = item.bytes().clone();
+            if (item.kind() == Item.BATCH && BatchPart.findPart(bytes) == null) {
+                bytes[bytes.length - 1] = (byte) (1 + scheduler.random.nextInt(2));
+            }
+            return new Item(
+                    item.epochId(),
+                    item.number(),
+                    item.numberedMicros(),
+                    scheduler.drawChance(0.05) ? Item.CLOSE : item.kind(),
+                    bytes);
+        };
+        scheduleRepair(() -> client.itemRewriter = (_, item) -> item);
     }
 
     private void idleSource(SimulatedNode unused) {

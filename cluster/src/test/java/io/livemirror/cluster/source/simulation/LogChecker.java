@@ -27,6 +27,7 @@ final class LogChecker {
         final Map<RaftGroup, Long> checkedIndexes = new HashMap<>();
         final Map<RaftGroup, Long> commitIndexesAtStart = new HashMap<>();
         long commitIndex;
+        long digest;
         long uploadTerm;
         SourceState state = SourceState.INITIAL;
         final Set<Long> indexesInsideTransactions = new HashSet<>();
@@ -47,6 +48,14 @@ final class LogChecker {
 
     long getCommittedCatalogVersion(int sourceId) {
         return records.containsKey(sourceId) ? records.get(sourceId).state.catalogVersion() : 0;
+    }
+
+    /** Returns whether the committed log ends in the epoch {@code epochId}, and the members compare its entries. */
+    boolean hasDigests(int sourceId, long epochId) {
+        GroupRecord record = records.get(sourceId);
+        return record != null
+                && record.digest != 0
+                && record.state.epoch().open().epochId() == epochId;
     }
 
     int countLeaderships() {
@@ -91,13 +100,14 @@ final class LogChecker {
         long startIndex = Math.max(
                 checkedIndex == null ? 0 : checkedIndex, log.getSnapshot().index());
         for (long index = startIndex + 1; index <= group.getCommitIndex(); index++) {
-            long hash = log.getEntryTerm(index) << Integer.SIZE ^ computeEntryHash(log, index);
+            long hash = log.getEntryTerm(index) << Integer.SIZE ^ computeEntryHash(log, index) ^ log.getDigest(index);
             long entryIndex = index;
             Invariant.COMMITTED_ENTRIES_AGREE.check(
                     record.committedHashes.computeIfAbsent(index, _ -> hash) == hash,
                     () -> "nodeId=%d groupId=%d index=%d".formatted(nodeId, group.getGroupId(), entryIndex));
             if (index > record.commitIndex) {
                 record.commitIndex = index;
+                record.digest = log.getDigest(index);
                 checkCheckpoint(SourceEntryCodec.findEntry(log, index), record);
             }
         }

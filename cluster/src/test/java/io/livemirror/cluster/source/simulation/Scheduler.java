@@ -29,8 +29,9 @@ final class Scheduler {
         }
     }
 
+    /** The system property {@code simulation.seedOffset} shows whether a test depends on its fixed {@code seed}. */
     Scheduler(long seed) {
-        random = new SplittableRandom(seed);
+        random = new SplittableRandom(seed + Long.getLong("simulation.seedOffset", 0));
     }
 
     long getNowNanos() {

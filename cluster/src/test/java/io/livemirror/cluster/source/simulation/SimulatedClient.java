@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 
 /** A sending process: the production {@link EpochSender} on simulated connections, which keep their order or break. */
@@ -24,6 +25,9 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
 
     /** Lets a test drop what is sent to a node. */
     BiPredicate<Integer, StreamMessage> sendFilter = (_, _) -> true;
+
+    /** Lets a test give a node another item than the sender has numbered. */
+    BiFunction<Integer, StreamMessage.Item, StreamMessage.Item> itemRewriter = (_, item) -> item;
 
     Runnable eventListener = () -> {};
     StreamMessage.Opened opened;
@@ -131,7 +135,10 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
         Link link = links.compute(
                 nodeId, (_, old) -> old != null && old.process.equals(process) ? old : new Link(nodeId, process));
         if (!blockedNodeIds.contains(nodeId) && sendFilter.test(nodeId, envelope.message())) {
-            link.sendToNode(envelope);
+            link.sendToNode(
+                    envelope.message() instanceof StreamMessage.Item item
+                            ? new Envelope(sourceId, envelope.senderId(), itemRewriter.apply(nodeId, item))
+                            : envelope);
         }
         return true;
     }

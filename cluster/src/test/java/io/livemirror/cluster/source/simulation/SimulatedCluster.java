@@ -169,7 +169,8 @@ final class SimulatedCluster implements AutoCloseable {
 
     /** Lets the nodes use the formats of this release. */
     void raiseFeatureLevel() {
-        updateCatalog(editor -> nodes.forEach(node -> editor.registerFeatures(node.id, FeatureRange.SUPPORTED)));
+        Set<Integer> nodeIds = getCatalog().nodes().keySet();
+        updateCatalog(editor -> nodeIds.forEach(nodeId -> editor.registerFeatures(nodeId, FeatureRange.SUPPORTED)));
     }
 
     /** Returns what {@code system.sources.error} shows on node 1. */

@@ -49,6 +49,10 @@ public final class Simulation {
         try (SimulatedCluster cluster =
                 new SimulatedCluster(seed, NODE_COUNTS.get((int) (seed % NODE_COUNTS.size())))) {
             Scheduler scheduler = cluster.scheduler;
+            // Some runs start at the feature level of release 0.3.0.
+            scheduler.schedule(
+                    scheduler.drawChance(0.75) ? 0 : scheduler.random.nextLong(20 * Scheduler.SECOND),
+                    cluster::raiseFeatureLevel);
             for (int remaining = 1 + scheduler.random.nextInt(2); remaining > 0; remaining--) {
                 cluster.addSender().injectsFaults = true;
             }
