@@ -18,14 +18,16 @@ frames are of the file's previous use, and so older than the newest segment. A n
 A log whose last frame has an entry gets an empty frame once it has been idle for 50 to 150 ms, or when it is closed. Damage to the entry then has a
 valid frame after it. Earlier releases read an empty frame, so the format is unchanged.
 
-Damage to a frame that was written in the last 150 ms before a crash still looks like a torn write. Telling them apart
-needs a second sync before every acknowledgement, which was not built.
+That left a frame of the last 150 ms before a crash (`tools/repro/log/single_node_corrupt_last_frame.py`). An entry of a group with one voter
+therefore counts as durable only once the empty frame is synced too. With more voters, a restarted member counts in no quorum until it has caught up,
+so it needs no second sync. A marker in another file would also reveal a truncated segment, but it would be a new format, and was not built.
 
 ## Tests
 
 `WriteAheadLogTest.corruptHeaderOfTheNewestSegmentIsCorruption`, `damagedLastEntryOfAnIdleLogIsCorruption` and, against a false
-alarm, `tornHeaderOfAReusedFileIsNotCorruption`.
+alarm, `tornHeaderOfAReusedFileIsNotCorruption`. `SoleCopyTest` cuts the power right after an acknowledgement.
 
 ## Cost
 
-One 4 KiB write when the log goes idle, and a read of each file without a valid header at start-up.
+One 4 KiB write when the log goes idle, and a read of each file without a valid header at start-up. A source with one
+copy has two syncs per group commit.

@@ -286,6 +286,9 @@ public final class GroupLog {
         if (entry.membership()) {
             refreshMembership();
         }
+        if (voterIds.size() == 1) {
+            wal.requireTerminator();
+        }
     }
 
     /** Removes the entries from {@code index} on. The next append makes that durable. */

@@ -41,6 +41,7 @@ public final class WriteAheadLog implements Closeable {
     private boolean writing;
     private long writeStartNanos;
     private boolean endsWithEntry;
+    private boolean needsTerminator;
 
     /** Receives the results of writes on the log thread. */
     public interface Listener {
@@ -100,6 +101,14 @@ public final class WriteAheadLog implements Closeable {
         return ++appendedRecordCount;
     }
 
+    /**
+     * Makes the queued records count as durable only once an empty frame follows them, which takes a second sync. Recovery can
+     * then tell damage to them from a torn write. That matters for an entry that no other node has.
+     */
+    public void requireTerminator() {
+        needsTerminator = true;
+    }
+
     public boolean isDurable(long recordNumber) {
         return recordNumber <= durableRecordCount;
     }
@@ -111,18 +120,24 @@ public final class WriteAheadLog implements Closeable {
         }
         List<WalRecord> records = queuedRecords;
         long byteCount = unsyncedBytes;
+        List<WalRecord> terminator = needsTerminator ? List.of(new WalRecord.Release(releasedPosition)) : List.of();
         queuedRecords = new ArrayList<>();
+        needsTerminator = false;
         writing = true;
         writeStartNanos = environment.clock().getMonotonicNanos();
         environment.writeExecutor().execute(() -> {
             try {
                 long[] positions = writer.write(records);
+                if (!terminator.isEmpty()) {
+                    writer.write(terminator);
+                }
                 long newEndPosition = writer.getEndPosition();
                 environment.logExecutor().execute(() -> {
                     endPosition = newEndPosition;
                     unsyncedBytes -= byteCount;
                     writtenBytes += byteCount;
                     completeWrite(records, positions, listener);
+                    endsWithEntry &= terminator.isEmpty();
                 });
             } catch (IOException e) {
                 environment.logExecutor().execute(() -> {

@@ -71,7 +71,8 @@ class DivergentCopiesTest {
         cluster.waitUntil(
                 "the snapshots hold the epoch's start",
                 () -> cluster.nodes.stream()
-                        .map(node -> node.findGroup(sourceId).getLog()).allMatch(log -> log.getDigest(log.getSnapshot().index()) != 0));
+                        .map(node -> node.findGroup(sourceId).getLog())
+                        .allMatch(log -> log.getDigest(log.getSnapshot().index()) != 0));
         cluster.nodes.forEach(other -> cluster.network.partition(nodeId, other.id));
         sendTransaction(2, Map.of(nodeId, -2L));
         cluster.waitUntil("the other members save", () -> client.savedSequence == 2);

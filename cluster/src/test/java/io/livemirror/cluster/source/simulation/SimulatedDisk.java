@@ -81,6 +81,18 @@ final class SimulatedDisk implements Disk {
         }
     }
 
+    /** Flips a bit of each occurrence of {@code pattern} in the files of {@code directory}. */
+    void corruptPattern(Path directory, byte[] pattern) {
+        for (Path path : listFiles(directory)) {
+            byte[] bytes = files.get(path).bytes;
+            for (int offset = 0; offset + pattern.length <= bytes.length; offset++) {
+                if (Arrays.equals(bytes, offset, offset + pattern.length, pattern, 0, pattern.length)) {
+                    bytes[offset] ^= 1;
+                }
+            }
+        }
+    }
+
     long countBytes(Path directory) {
         return listFiles(directory).stream()
                 .mapToLong(path -> files.get(path).bytes.length)
