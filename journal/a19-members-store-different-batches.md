@@ -1,22 +1,46 @@
-# A19: members do not compare their copies of a batch (open)
+# A19: members did not compare their copies of a batch
 
 **Found by** reading [the design](sender-ordered-log.md), and reproduced by `tools/repro/log/members_store_different_batches.py`.
 
-**How it shows.** A proxy changes one letter in the batches on their way to node 2. All are acknowledged, and at one snapshot node 1
-answers `parcel-kxqz-1` and node 2 `parcel-kxqy-1`. TLS excludes such a change on the network, but not a faulty sender.
+**How it showed.** A proxy changed one letter in the batches on their way to node 2. All were acknowledged, and at one snapshot node 1
+answered `parcel-kxqz-1` and node 2 `parcel-kxqy-1`. TLS excludes such a change on the network, but not a faulty sender.
 
-**Cause.** A term and an index identify an entry only if its author writes one. The ingest protocol has no checksum either.
+**Cause.** A term and an index identify an entry only if its author writes one. The ingest protocol had no checksum either.
 
-**Not fixed.** These designs were compared by reading, and none was built.
+## Fix
 
-| Design | Why it is not enough |
+Each member computes a running digest of a term's entries, without the `Contact`, which differs between members. It starts at an Open entry
+of version 3, which a leader writes only at feature level 2. An epoch that is open when the level rises is closed. Digests are derived, so only
+a snapshot stores one.
+
+| Where | Rule |
 | --- | --- |
-| A checksum from the sender | It catches damage in transit, but not a sender that encodes twice. |
-| A digest in each notice | It keeps a differing member from committing during the epoch. The leader's next append or term commits its entries anyway. |
-| Comparing replicas at each checkpoint | They answer differently until then. |
+| Notices and acknowledgements | They count once this log has the same digest at their index. `DigestMatcher` keeps those that are ahead. |
+| Appends | A follower never replaces an entry of the current term, because the leader may be the minority. It reports the difference, and the leader seals. |
+| Relays, and entries in votes | They are dropped if the logs differ. |
+| Votes | One with different entries counts toward no majority, unless the candidate knows its own to be committed. With all votes, the branch that most members hold wins, and the longer on a tie. |
+| Changes of voters | They wait until the epoch is committed. A leader in the minority could otherwise remove a member that outvotes it. |
 
-**What a fix needs.** A running digest in each entry, computed without the `Contact`, which differs between members. It must be checked in
-`Delegation.computeCommitIndex`, `Leadership.onAppendResult`, `FollowerRole.onAppend` and `getVerifiedIndex`, and in relays and the entries of
-votes. A member that differs must truncate within a term, which `GroupLog.removeFrom` does not make durable. Two voters that differ cannot
-tell which version the third has saved, so that election must wait for all three. The entries and the messages change, so all of it
-depends on the feature level.
+Every message of the ingest protocol has checksums too, if both sides are of this release. That protects a cluster of one node, relayed
+delivery, and acknowledgements. They include the request's checksum, since one bit turns `shard_1` into `shard_3`. A mismatch closes the
+connection, and the sender repeats its items.
+
+## Rejected
+
+| Design | Why |
+| --- | --- |
+| Only a checksum from the sender | It does not catch a sender that encodes twice, and senders of 0.3.0 have none. |
+| A digest only in notices | The leader's next append or term commits the different entries anyway. |
+| The leader's copy wins | Two followers save without it. |
+| Refusing every vote with different entries | Three logs that all differ, or any two after a full restart, would never elect a leader. |
+
+## Tests
+
+All nine cases of `DivergentCopiesTest` fail without digests. The random simulation has a fault that gives members different items.
+`IngestCodecTest` flips every bit of a message. The script's `--without-checksums` leaves the members to find the difference.
+
+## Cost
+
+A CRC-32C of each batch on the log thread and at each end of a connection, 8 bytes in most messages and for each entry on the heap. A
+difference costs an election. If two members differ and the third is down, the source waits for it. Without checksums, a damaged copy
+that reaches a majority first, as by relays, is the one that all replicas keep.

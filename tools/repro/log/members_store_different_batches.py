@@ -3,6 +3,7 @@
 
 A proxy in front of node 2's ingest port changes one letter of a text value, as a faulty sender or network would. Both
 serving replicas are then read in turn at the same snapshot. --control forwards the bytes unchanged.
+--without-checksums makes the sender look like one of release 0.3.0, so that only the members can find the difference.
 """
 
 import signal
@@ -45,6 +46,8 @@ class ChangingProxy:
         with suppress(OSError):
             writer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := reader.recv(1 << 18):
+                if "--without-checksums" in sys.argv:
+                    data = data.replace(b"acceptsChecksums", b"ignoresChecksums")
                 self.match_count += data.count(SENT_TEXT.encode())
                 writer.sendall(data.replace(SENT_TEXT.encode(), self.replacement))
         with suppress(OSError):

@@ -92,6 +92,7 @@ final class Connector {
                     options.password(),
                     sourceName,
                     startsSession,
+                    true,
                     true));
         });
         return connection;

@@ -114,7 +114,8 @@ public final class IngestClient implements AutoCloseable {
         // A session starts with the node's directory, without the definitions.
         try (Requests requests = new Requests(List.copyOf(connector.getServers()), null, true)) {
             for (int count = requests.connections.size(); count > 0 && nodeIds.size() < majorityCount; count--) {
-                if (requests.takeOutcome() instanceof IngestMessage.Directory directory) {
+                if (requests.takeOutcome() instanceof IngestMessage.Directory directory
+                        && senderLoop.matchCluster(directory)) {
                     nodeIds.add(directory.nodeId());
                     newestVersion = Math.max(newestVersion, directory.catalogVersion());
                 }
@@ -125,15 +126,22 @@ public final class IngestClient implements AutoCloseable {
 
     /**
      * Asks each node in turn. Once the cluster has been reached, it retries through an outage. Before that it retries only
-     * briefly, which covers a JVM that is still loading classes and yet reports a wrong address soon.
+     * briefly, which covers a JVM that is still loading classes and yet reports a wrong address soon. The client moves to another
+     * cluster only if that answers at a configured address, and no node of its own does.
      */
     private Response fetchDescription(@Nullable String sourceName) {
         long deadlineNanos = System.nanoTime() + options.outageTimeout().toNanos();
         Set<String> causes = new LinkedHashSet<>();
         for (int attemptCount = 1; ; attemptCount++) {
+            IngestMessage.Directory otherCluster = null;
             for (String server : connector.getServers()) {
                 try (Requests requests = new Requests(List.of(server), sourceName, false)) {
                     switch (requests.takeOutcome()) {
+                        case Response response
+                        when !senderLoop.matchCluster(response.directory()) -> {
+                            causes.add(server + ": the node belongs to another cluster");
+                            otherCluster = options.servers().contains(server) ? response.directory() : otherCluster;
+                        }
                         case Response response -> {
                             senderLoop.addAdvertisedAddresses(response.directory());
                             senderLoop.addReachedAddress(response.directory().nodeId(), server);
@@ -145,6 +153,9 @@ public final class IngestClient implements AutoCloseable {
                         case Object cause -> causes.add(cause.toString());
                     }
                 }
+            }
+            if (otherCluster != null) {
+                senderLoop.switchCluster(otherCluster);
             }
             if ((!hasReachedCluster && attemptCount == FIRST_CONTACT_ATTEMPT_COUNT)
                     || System.nanoTime() - deadlineNanos > 0

@@ -1,5 +1,6 @@
 package io.livemirror.client;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.ingest.Envelope;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.ingest.StreamMessage;
@@ -26,6 +27,7 @@ final class NodeSession implements Connector.ConnectionListener {
     private final SenderLoop loop;
     private List<Envelope> envelopes = new ArrayList<>();
     private int itemBytes;
+    private int clusterNumber;
     private @Nullable Channel channel;
     private boolean isAuthenticated;
     private boolean hasUnflushedFrames;
@@ -39,7 +41,12 @@ final class NodeSession implements Connector.ConnectionListener {
     }
 
     boolean trySend(Envelope envelope) {
+        if (channel != null && clusterNumber != loop.getClusterNumber()) {
+            var _ = channel.close();
+            return false;
+        }
         if (channel == null && loop.getMicros() >= nextConnectMicros) {
+            clusterNumber = loop.getClusterNumber();
             nextConnectMicros = Long.MAX_VALUE;
             loop.connectSession(nodeId, this);
         }
@@ -79,15 +86,13 @@ final class NodeSession implements Connector.ConnectionListener {
                 // A load balancer has chosen another node.
                 var _ = connection.close();
             }
+            case IngestMessage.Directory directory
+            when !loop.matchCluster(directory) -> refuseConnection(connection, SourceSender.createOtherClusterError());
             case IngestMessage.Directory directory -> {
                 isAuthenticated = true;
                 loop.addAdvertisedAddresses(directory);
             }
-            case IngestMessage.Failure failure -> {
-                nextConnectMicros = loop.getMicros() + REFUSAL_DELAY_MICROS;
-                loop.reportRefusal(failure.toException());
-                var _ = connection.close();
-            }
+            case IngestMessage.Failure failure -> refuseConnection(connection, failure.toException());
             default -> {}
         }
     }
@@ -107,6 +112,12 @@ final class NodeSession implements Connector.ConnectionListener {
             nextConnectMicros = loop.getMicros() + RECONNECT_DELAY_MICROS;
         }
         loop.setLastConnectionError(cause);
+    }
+
+    private void refuseConnection(Channel connection, LivemirrorException error) {
+        nextConnectMicros = loop.getMicros() + REFUSAL_DELAY_MICROS;
+        loop.reportRefusal(error);
+        var _ = connection.close();
     }
 
     private void recordKeepAlive(Channel connection, IngestMessage.KeepAlive keepAlive) {

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs all senders of a client on one network thread, over one session per node. */
 final class SenderLoop implements SenderNetwork {
@@ -40,6 +41,8 @@ final class SenderLoop implements SenderNetwork {
     private final Int2IntCounterMap connectionCounts = new Int2IntCounterMap(0);
     private volatile long tickMicros = getMicros() - TICK_MICROS;
     private volatile boolean isClosed;
+    private @Nullable String incarnationId;
+    private volatile int clusterNumber;
     private String lastConnectionError = "no leader";
 
     SenderLoop(EventLoop eventLoop, Connector connector) {
@@ -79,6 +82,25 @@ final class SenderLoop implements SenderNetwork {
     public boolean isWritable(int nodeId) {
         NodeSession session = sessions.get(nodeId);
         return session != null && session.isWritable();
+    }
+
+    /** Returns whether {@code directory} is of the client's cluster, which is at first the first one that identifies itself. */
+    synchronized boolean matchCluster(IngestMessage.Directory directory) {
+        incarnationId = incarnationId == null ? directory.incarnationId() : incarnationId;
+        return directory.incarnationId() == null || directory.incarnationId().equals(incarnationId);
+    }
+
+    /** Makes the cluster of {@code directory} the client's. The senders and sessions of the previous one end. */
+    synchronized void switchCluster(IngestMessage.Directory directory) {
+        if (!matchCluster(directory)) {
+            clusterNumber = clusterNumber + 1;
+            incarnationId = directory.incarnationId();
+        }
+    }
+
+    /** Returns a number that changes with each {@link #switchCluster}. */
+    int getClusterNumber() {
+        return clusterNumber;
     }
 
     void addAdvertisedAddresses(IngestMessage.Directory directory) {

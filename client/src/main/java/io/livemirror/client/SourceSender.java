@@ -20,6 +20,7 @@ final class SourceSender implements EpochSender.Listener {
 
     private final String sourceName;
     private final long authorizedCatalogVersion;
+    private final int clusterNumber;
     private final ClientOptions options;
     private final SenderLoop loop;
     private final ProgressListener progressListener;
@@ -43,6 +44,10 @@ final class SourceSender implements EpochSender.Listener {
         this.loop = loop;
         this.progressListener = progressListener;
         authorizedCatalogVersion = directory.catalogVersion();
+        clusterNumber = loop.getClusterNumber();
+        if (!loop.matchCluster(directory)) {
+            throw createOtherClusterError();
+        }
         sender = new EpochSender(directory.sourceId(), new SecureRandom().nextLong() | 1, loop, this);
     }
 
@@ -52,7 +57,16 @@ final class SourceSender implements EpochSender.Listener {
         loop = previous.loop;
         progressListener = previous.progressListener;
         authorizedCatalogVersion = previous.authorizedCatalogVersion;
+        clusterNumber = previous.clusterNumber;
         sender = previous.sender.createSuccessor(this);
+    }
+
+    /** Ids, sequences and generations mean something else in another cluster, and its acknowledgements save nothing in this one. */
+    static LivemirrorException createOtherClusterError() {
+        return new LivemirrorException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "a node now belongs to another cluster than the one in which the source was opened, such as a restored backup"
+                        + " or a copy of the object store; to write to that cluster, start the sender again");
     }
 
     synchronized void open() {
@@ -121,6 +135,9 @@ final class SourceSender implements EpochSender.Listener {
     /** Runs on the network thread, as does everything that sends a message. */
     synchronized void advanceSending() {
         isScheduled = false;
+        if (clusterNumber != loop.getClusterNumber()) {
+            onFailed(createOtherClusterError());
+        }
         if (sender.getOutageMicros() > TimeUnit.MICROSECONDS.convert(options.outageTimeout())) {
             onFailed(new LivemirrorException(
                     SqlState.CONNECTION_FAILURE,

@@ -2,6 +2,7 @@ package io.livemirror.protocol.ingest;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.BatchPart;
@@ -16,12 +17,18 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageCodec;
+import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 
-/** Encodes ingest messages as a type id, a 4-byte length and a payload. A {@link Frame} is binary, and the others are JSON. */
+/**
+ * Encodes ingest messages as a type id, a 4-byte length and a payload. A {@link Frame} is binary, and the others are JSON.
+ *
+ * <p>After a {@link Request} that accepts checksums, a node follows each header and each payload with one, and so does the
+ * client once it has seen that. They include the request's checksum, so the client also notices damage to its request.
+ */
 public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
     // REQUEST and FAILURE keep their ids in every protocol version, so that a mismatch can be reported.
     private static final byte REQUEST = 0;
@@ -32,6 +39,9 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
     private static final byte FAILURE = 6;
     private static final byte CHALLENGE = 7;
 
+    /** Marks the type of a message with checksums. */
+    private static final int CHECKSUM_FLAG = 0x80;
+
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final int MAX_REQUEST_BYTES = 16 << 10;
     private static final int MAX_FRAME_BYTES = BatchPart.MAX_WHOLE_BYTES + 2 * Frame.TARGET_BYTES;
@@ -41,6 +51,9 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
     private int maxPayloadBytes;
     private IntConsumer frameHeaderListener = _ -> {};
     private boolean hasReportedHeader;
+    private boolean hasSentRequest;
+    private boolean usesChecksums;
+    private int requestChecksum;
 
     private IngestCodec(int maxPayloadBytes) {
         this.maxPayloadBytes = maxPayloadBytes;
@@ -72,13 +85,14 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
             case Failure _ -> FAILURE;
             case IngestMessage.Challenge _ -> CHALLENGE;
         };
-        int payloadIndex = output.writeByte(type).writeInt(0).writerIndex();
+        int headerIndex = output.writerIndex();
+        int payloadIndex = output.writeZero(HEADER_BYTES + countChecksumBytes()).writerIndex();
         if (message instanceof Frame frame) {
             writeFrame(frame, output);
         } else {
             byte[] payload = MAPPER.writeValueAsBytes(message);
             if (type == DESCRIPTION && payload.length > ChangeBatchCodec.MAX_BATCH_BYTES) {
-                output.setByte(payloadIndex - HEADER_BYTES, FAILURE);
+                type = FAILURE;
                 payload = MAPPER.writeValueAsBytes(Failure.fromException(new LivemirrorException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "the definitions take %d bytes, and a client before release 0.4.0 accepts %d; upgrade the client"
@@ -86,7 +100,15 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
             }
             output.writeBytes(payload);
         }
-        output.setInt(payloadIndex - Integer.BYTES, output.writerIndex() - payloadIndex);
+        int length = output.writerIndex() - payloadIndex;
+        output.setByte(headerIndex, usesChecksums ? type | CHECKSUM_FLAG : type).setInt(headerIndex + 1, length);
+        if (usesChecksums) {
+            output.setInt(headerIndex + HEADER_BYTES, computeChecksum(output, headerIndex, HEADER_BYTES));
+            output.writeInt(computeChecksum(output, payloadIndex, length));
+        } else if (type == REQUEST) {
+            hasSentRequest = true;
+            requestChecksum = computeChecksum(output, payloadIndex, length);
+        }
     }
 
     @Override
@@ -96,6 +118,13 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
         }
         int type = input.getUnsignedByte(input.readerIndex());
         int length = input.getInt(input.readerIndex() + 1);
+        usesChecksums |= hasSentRequest && (type & CHECKSUM_FLAG) != 0;
+        int headerBytes = HEADER_BYTES + countChecksumBytes();
+        if (input.readableBytes() < headerBytes) {
+            return;
+        }
+        verifyChecksum(input, HEADER_BYTES);
+        type = usesChecksums ? type & ~CHECKSUM_FLAG : type;
         Class<? extends IngestMessage> messageClass = switch (type) {
             case REQUEST -> Request.class;
             case DESCRIPTION -> Description.class;
@@ -117,11 +146,35 @@ public final class IngestCodec extends ByteToMessageCodec<IngestMessage> {
             hasReportedHeader = true;
             frameHeaderListener.accept(length);
         }
-        if (input.readableBytes() >= HEADER_BYTES + length) {
+        if (input.readableBytes() >= headerBytes + length + countChecksumBytes()) {
+            verifyChecksum(input.skipBytes(headerBytes), length);
             hasReportedHeader = false;
-            ByteBuf payload = input.skipBytes(HEADER_BYTES).readSlice(length);
-            messages.add(
-                    type == FRAME ? readFrame(payload) : MAPPER.readValue(ByteBufUtil.getBytes(payload), messageClass));
+            ByteBuf payload = input.readSlice(length);
+            input.skipBytes(countChecksumBytes());
+            IngestMessage message =
+                    type == FRAME ? readFrame(payload) : MAPPER.readValue(ByteBufUtil.getBytes(payload), messageClass);
+            if (message instanceof Request request && request.acceptsChecksums() && !usesChecksums) {
+                usesChecksums = true;
+                requestChecksum = computeChecksum(payload, 0, length);
+            }
+            messages.add(message);
+        }
+    }
+
+    private int countChecksumBytes() {
+        return usesChecksums ? Integer.BYTES : 0;
+    }
+
+    private int computeChecksum(ByteBuf buffer, int index, int length) {
+        return Checksums.computeChecksum(buffer.nioBuffer(index, length)) ^ requestChecksum;
+    }
+
+    /** Checks the next {@code length} bytes. A mismatch only ends the connection, so the client sends its items again. */
+    private void verifyChecksum(ByteBuf input, int length) {
+        int index = input.readerIndex();
+        if (usesChecksums && input.getInt(index + length) != computeChecksum(input, index, length)) {
+            input.skipBytes(input.readableBytes());
+            throw new CorruptedFrameException("an ingest message has a wrong checksum, so the network has damaged it");
         }
     }
 

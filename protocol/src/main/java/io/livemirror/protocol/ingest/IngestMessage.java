@@ -15,6 +15,7 @@ public sealed interface IngestMessage {
     /** Asks for a {@link Directory} and a {@link Description}, or starts a session that carries any number of sources.
      *
      * @param acceptsPages whether the client joins a description from several messages, and needs no tables with a source
+     * @param acceptsChecksums whether the client reads messages with checksums; see {@link IngestCodec}
      */
     record Request(
             int protocolVersion,
@@ -22,10 +23,12 @@ public sealed interface IngestMessage {
             @Nullable String password,
             @Nullable String sourceName,
             boolean startsSession,
-            boolean acceptsPages)
+            boolean acceptsPages,
+            boolean acceptsChecksums)
             implements IngestMessage {
         public Request withPassword(String newPassword) {
-            return new Request(protocolVersion, user, newPassword, sourceName, startsSession, acceptsPages);
+            return new Request(
+                    protocolVersion, user, newPassword, sourceName, startsSession, acceptsPages, acceptsChecksums);
         }
 
         @Override
@@ -69,8 +72,14 @@ public sealed interface IngestMessage {
      *
      * @param nodeId the node that answers
      * @param sourceId the requested source, into which {@code catalogVersion} lets the user ingest, or 0
+     * @param incarnationId differs between clusters, also between a copy and its original. Release 0.3.0 sends none.
      */
-    record Directory(int nodeId, Map<Integer, String> addresses, int sourceId, long catalogVersion)
+    record Directory(
+            int nodeId,
+            Map<Integer, String> addresses,
+            int sourceId,
+            long catalogVersion,
+            @Nullable String incarnationId)
             implements IngestMessage {}
 
     /**

@@ -19,6 +19,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import java.net.SocketException;
 import java.util.Collections;
@@ -117,7 +118,9 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             LOGGER.warn(
                     "Closing the ingest connection from {}: {}",
                     socket.remoteAddress(),
-                    cause.getClass().getName());
+                    cause instanceof CorruptedFrameException
+                            ? cause.getMessage()
+                            : cause.getClass().getName());
         }
         var _ = socket.close();
     }
@@ -250,7 +253,12 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private IngestMessage.Directory createDirectory(Catalog catalog, int sourceId) {
         Map<Integer, String> addresses = catalog.nodes().values().stream()
                 .collect(Collectors.toMap(NodeDefinition::id, IngestConnection::formatAddress));
-        return new IngestMessage.Directory(host.getNodeId(), addresses, sourceId, catalog.version());
+        return new IngestMessage.Directory(
+                host.getNodeId(),
+                addresses,
+                sourceId,
+                catalog.version(),
+                catalog.identity().incarnationId());
     }
 
     /** Sends a message and leaves closing to the client, because a close with unread batches would reset the connection. */
