@@ -22,7 +22,11 @@ A PostgreSQL source keeps comparing bytes. It names each key by its stored bytes
 - A storage announcement as the switch: a new table's first changes could precede it.
 - Merging duplicates in the migration: that deletes saved rows.
 
-**Tests.** `KeyEqualityTest`, `KeyComparisonTest` and `EncodedKeyTest`.
+**Versions.** The first fix stored the new field and the new codes under version 2, and relied on the catalog's version to keep 0.3.0 away. A review
+found that. The log entry, the listing and the run now have version 3 exactly if they have such content, which implies feature level 2. A comparison
+of the other encoders with 0.3.0 found no further format that had changed under its old version.
+
+**Tests.** `TablesEntryVersionTest`, `KeyEqualityTest`, `KeyComparisonTest` and `EncodedKeyTest`.
 
 **Cost.** Such keys are parsed or folded on each change, and are always looked up in the runs too. At the upgrade, a source's replay waits while
 each such table is indexed again.

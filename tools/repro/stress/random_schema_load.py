@@ -102,14 +102,17 @@ def choose_count(generator: random.Random, minimum: int, maximum: int) -> int:
     return round(minimum * (maximum / minimum) ** generator.random())
 
 
-def run_round(cluster: FaultCluster, monitor: NodeMonitor, generator: random.Random, round_index: int, has_faults: bool) -> None:
+def run_round(cluster: FaultCluster, monitor: NodeMonitor, generator: random.Random, round_index: int,
+              options: argparse.Namespace) -> None:
     column_count = choose_count(generator, 4, MAX_COLUMN_COUNT)
     max_table_count = min(MAX_TABLE_COUNT, MAX_TOTAL_COLUMN_COUNT // column_count)
     tables = TableSet(f"round_{round_index}", choose_count(generator, max_table_count // 10, max_table_count), column_count,
                       choose_count(generator, 2, column_count))
-    sources = [TableSource(cluster, f"round_{round_index}_{index}") for index in range(generator.randint(1, MAX_SOURCE_COUNT))]
-    load_seconds = generator.randint(20, 70)
-    is_silent, has_outage = has_faults and round_index % 2 == 1, has_faults and round_index % 4 >= 2
+    source_count, load_seconds = generator.randint(1, MAX_SOURCE_COUNT), generator.randint(20, 70)
+    if round_index < options.first_round:
+        return
+    sources = [TableSource(cluster, f"round_{round_index}_{index}") for index in range(source_count)]
+    is_silent, has_outage = not options.control and round_index % 2 == 1, not options.control and round_index % 4 >= 2
     log_event(f"{tables} source_count={len(sources)} {load_seconds=} {is_silent=} {has_outage=}")
     tables.create_tables(cluster)
     for source in sources:
@@ -141,6 +144,7 @@ def main() -> tuple[bool, str]:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=240, help="no round starts after this time")
+    parser.add_argument("--first-round", type=int, default=0, help="skip the earlier rounds")
     parser.add_argument("--control", action="store_true", help="leave out the faults")
     options = parser.parse_args()
     with create_fault_cluster(options.seed) as cluster:
@@ -154,7 +158,7 @@ def main() -> tuple[bool, str]:
         monitor, checker = NodeMonitor(cluster), HistoryChecker(cluster, cluster.processes, 0.3)
         generator, deadline = random.Random(options.seed), time.monotonic() + options.seconds
         for round_index in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
-            run_round(cluster, monitor, generator, round_index, not options.control)
+            run_round(cluster, monitor, generator, round_index, options)
         hot_source.stop_stream()
         cluster.require_exact_result(*cluster.processes)
         monitor.require_health()

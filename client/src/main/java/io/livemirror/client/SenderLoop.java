@@ -43,6 +43,7 @@ final class SenderLoop implements SenderNetwork {
     private volatile boolean isClosed;
     private @Nullable String incarnationId;
     private volatile int clusterNumber;
+    private volatile boolean hasFeatureLevel2;
     private String lastConnectionError = "no leader";
 
     SenderLoop(EventLoop eventLoop, Connector connector) {
@@ -94,6 +95,7 @@ final class SenderLoop implements SenderNetwork {
     synchronized void switchCluster(IngestMessage.Directory directory) {
         if (!matchCluster(directory)) {
             clusterNumber = clusterNumber + 1;
+            hasFeatureLevel2 = false;
             incarnationId = directory.incarnationId();
         }
     }
@@ -105,6 +107,13 @@ final class SenderLoop implements SenderNetwork {
 
     void addAdvertisedAddresses(IngestMessage.Directory directory) {
         advertisedAddresses.putAll(directory.addresses());
+        if (directory.featureLevel() >= 2) {
+            hasFeatureLevel2 = true;
+        }
+    }
+
+    boolean hasFeatureLevel2() {
+        return hasFeatureLevel2;
     }
 
     void addReachedAddress(int nodeId, String address) {

@@ -82,6 +82,10 @@ final class SourceSender implements EpochSender.Listener {
         return new SourceSender(this);
     }
 
+    boolean hasFeatureLevel2() {
+        return loop.hasFeatureLevel2();
+    }
+
     long getSavedSequence() {
         return savedSequence;
     }

@@ -64,6 +64,11 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
     }
 
     @Override
+    protected boolean mayOmitKeyColumns() {
+        return sender.hasFeatureLevel2();
+    }
+
+    @Override
     protected void abandonEmittedFragments() {
         sender.abandonOpenTransaction();
     }

@@ -63,8 +63,8 @@ class IngestClientTest {
         IngestMessage.Description newest = new IngestMessage.Description(List.of(), List.of(), Map.of(7, Map.of()));
         Map<Integer, String> addresses = Map.of(1, "127.0.0.1:1", 2, "127.0.0.1:1", 3, "127.0.0.1:1");
         List<String> servers = List.of(
-                startServer(new IngestMessage.Directory(1, addresses, 0, 4, null), DESCRIPTION, _ -> true),
-                startServer(new IngestMessage.Directory(2, addresses, 0, 5, null), newest, _ -> true));
+                startServer(new IngestMessage.Directory(1, addresses, 0, 4, null, 2), DESCRIPTION, _ -> true),
+                startServer(new IngestMessage.Directory(2, addresses, 0, 5, null, 2), newest, _ -> true));
         try (IngestClient client = IngestClient.connect(servers)) {
             assertThat(client.describeCluster()).isEqualTo(newest);
         }
@@ -73,9 +73,9 @@ class IngestClientTest {
     @Test
     void senderRefusesASessionWithAnotherCluster() {
         String otherServer =
-                startServer(new IngestMessage.Directory(2, Map.of(), 0, 1, "copy"), DESCRIPTION, _ -> true);
+                startServer(new IngestMessage.Directory(2, Map.of(), 0, 1, "copy", 2), DESCRIPTION, _ -> true);
         String server = startServer(
-                new IngestMessage.Directory(1, Map.of(2, otherServer), 7, 1, "original"), DESCRIPTION, _ -> true);
+                new IngestMessage.Directory(1, Map.of(2, otherServer), 7, 1, "original", 2), DESCRIPTION, _ -> true);
         try (IngestClient client = IngestClient.connect(List.of(server))) {
             assertThatThrownBy(() -> client.openSource("shard_1")).hasMessageContaining("belongs to another cluster");
         }
@@ -86,8 +86,8 @@ class IngestClientTest {
         IngestMessage.Description other = new IngestMessage.Description(List.of(), List.of(), Map.of(7, Map.of()));
         Map<Integer, String> addresses = Map.of(1, "127.0.0.1:1", 2, "127.0.0.1:1");
         List<String> servers = List.of(
-                startServer(new IngestMessage.Directory(1, addresses, 0, 4, "original"), DESCRIPTION, _ -> true),
-                startServer(new IngestMessage.Directory(2, addresses, 0, 5, "copy"), other, _ -> true));
+                startServer(new IngestMessage.Directory(1, addresses, 0, 4, "original", 2), DESCRIPTION, _ -> true),
+                startServer(new IngestMessage.Directory(2, addresses, 0, 5, "copy", 2), other, _ -> true));
         try (IngestClient client = IngestClient.connect(servers)) {
             assertThat(client.describeCluster()).isEqualTo(DESCRIPTION);
         }
@@ -95,7 +95,7 @@ class IngestClientTest {
 
     private IngestClient connectToServer(IntPredicate isAnswered) {
         return IngestClient.connect(
-                List.of(startServer(new IngestMessage.Directory(1, Map.of(), 0, 1, null), DESCRIPTION, isAnswered)));
+                List.of(startServer(new IngestMessage.Directory(1, Map.of(), 0, 1, null, 2), DESCRIPTION, isAnswered)));
     }
 
     /** Starts a server that closes the connection unless {@code isAnswered} accepts the request's number, counted from 1. */

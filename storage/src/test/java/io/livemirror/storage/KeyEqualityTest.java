@@ -10,6 +10,8 @@ import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.SnapshotReader;
 import io.livemirror.storage.fixture.TestReplica;
 import io.livemirror.storage.fixture.TestSchemas;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,34 @@ class KeyEqualityTest extends ReplicaPairTest {
         pair.follower.restartStore();
         pair.commitChanges(() -> source.deleteRow(KEYED_ID, Map.of(1, key)));
         assertRows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void raisesTheVersionsOfListingsAndRunsOnlyForKeysComparedByValue(boolean comparesByValue) throws IOException {
+        source.defineTable(comparesByValue ? BY_BYTES.withKeysComparedByValue() : BY_BYTES);
+        pair.commitChanges(() -> {
+            insertRow("Ann", "old");
+            insertFillers(0);
+        });
+        pair.finishDelayedWork();
+        pair.commitCheckpoint();
+
+        for (String suffix : List.of(".listing", ".index", ".checkpoint")) {
+            assertThat(pair.objectStore.listKeys(suffix)).isNotEmpty();
+            for (String key : pair.objectStore.listKeys(suffix)) {
+                byte[] content = pair.objectStore.get(key);
+                int versionOffset = content.length - 2 * Integer.BYTES;
+                assertThat(content[versionOffset]).as(key).isEqualTo((byte)
+                        (comparesByValue && !suffix.equals(".checkpoint") ? 3 : 2));
+                // Builds before release 0.4.0 wrote the same content as version 2.
+                content[versionOffset] = 2;
+                pair.objectStore.put(key, MemorySegment.ofArray(content));
+            }
+        }
+        pair.follower.restartStore();
+        pair.commitChanges(() -> insertRow(comparesByValue ? "ANN" : "Ann", "new"));
+        assertRows(comparesByValue ? "ANN|new|1" : "Ann|new|1");
     }
 
     /** The buffers, the runs, a build in progress and the announcements all have the earlier codes. */

@@ -105,7 +105,7 @@ public class ChangeBatchBuilder {
             throw new IllegalArgumentException("key and row have different table definitions");
         }
         TableBuffer table = prepareTable(row.getSchema());
-        if (!finishChange(table, table.appendUpdate(key, row, transactionCount - 1))) {
+        if (!finishChange(table, table.appendUpdate(key, row, mayOmitKeyColumns(), transactionCount - 1))) {
             update(key, row);
         }
     }
@@ -202,6 +202,11 @@ public class ChangeBatchBuilder {
         return false;
     }
 
+    /** Returns whether every node reads version 3 of a batch, in which an update can keep the stored form of its key. */
+    protected boolean mayOmitKeyColumns() {
+        return false;
+    }
+
     /** Called when a rollback discards a transaction of which a part was emitted. */
     protected void abandonEmittedFragments() {}
 
@@ -263,7 +268,11 @@ public class ChangeBatchBuilder {
                 isInTransaction,
                 Arrays.copyOf(commitTimestamps, transactionCount),
                 heartbeatTimestamp);
-        ChangeBatchCodec.writeHeader(header, decodedBytes, output);
+        boolean omitsKeyColumns = false;
+        for (TableBuffer table : changedTables) {
+            omitsKeyColumns |= table.omitsKeyColumns();
+        }
+        ChangeBatchCodec.writeHeader(header, decodedBytes, omitsKeyColumns, output);
         output.writeUnsigned(requiresCurrentDefinitions ? 1 : 0);
         output.writeUnsigned(changedTables.size());
         changedTables.forEach(table -> table.drainTo(output));

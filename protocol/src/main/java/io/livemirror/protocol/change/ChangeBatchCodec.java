@@ -28,12 +28,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A column with omitted rows is sparse: it has values or lengths only for its present rows. Version 1, which old logs hold,
- * lacks the decoded bytes, the requirement, the rounded columns and sparse columns.
+ * lacks the decoded bytes, the requirement, the rounded columns and sparse columns. Only in version 3 may the row of an
+ * {@link Operation#UPDATE_KEY} omit key columns, and only such a batch has that version.
  */
 public final class ChangeBatchCodec {
     public static final int MAX_BATCH_BYTES = 32 << 20;
 
     private static final int FORMAT_VERSION = 2;
+    private static final int OMITTED_KEYS_FORMAT_VERSION = 3;
     private static final int MAX_ELEMENT_COUNT = 1 << 17;
     private static final int MAX_COLUMN_COUNT = 1600;
     /** The columns that a {@link TableSequence} decodes at a time, besides those of one more table. */
@@ -92,8 +94,8 @@ public final class ChangeBatchCodec {
         return new TableReader(new BatchInput(encoded, arrays), schemas, validates, MAX_SEQUENCE_COLUMN_COUNT);
     }
 
-    static void writeHeader(BatchHeader header, int decodedBytes, BatchOutput output) {
-        output.writeUnsigned(FORMAT_VERSION);
+    static void writeHeader(BatchHeader header, int decodedBytes, boolean omitsKeyColumns, BatchOutput output) {
+        output.writeUnsigned(omitsKeyColumns ? OMITTED_KEYS_FORMAT_VERSION : FORMAT_VERSION);
         output.writeUnsigned(decodedBytes);
         output.writeUnsigned(header.firstSequence());
         output.writeUnsigned(header.fragmentIndex());
@@ -108,12 +110,16 @@ public final class ChangeBatchCodec {
 
     /** Returns the declared decoded bytes, or -1 for version 1. */
     private static int readPrefix(BatchInput input) {
-        long formatVersion = input.readUnsigned();
+        return readPrefix(input, input.readUnsigned());
+    }
+
+    private static int readPrefix(BatchInput input, long formatVersion) {
         if (formatVersion == 1) {
             return -1;
         }
-        if (formatVersion != FORMAT_VERSION) {
-            throw createMalformed("its format version is %d, not %d".formatted(formatVersion, FORMAT_VERSION));
+        if (formatVersion != FORMAT_VERSION && formatVersion != OMITTED_KEYS_FORMAT_VERSION) {
+            throw createMalformed("its format version is %d, not %d or %d"
+                    .formatted(formatVersion, FORMAT_VERSION, OMITTED_KEYS_FORMAT_VERSION));
         }
         int decodedBytes = input.readBounded("decodedBytes", MAX_BATCH_BYTES);
         input.limitAllocation(decodedBytes);
@@ -144,7 +150,7 @@ public final class ChangeBatchCodec {
         private final BatchInput input;
         private final SchemaResolver schemas;
         private final int maxColumnCount;
-        private final boolean isVersion1;
+        private final long formatVersion;
         private final BatchHeader header;
         private final boolean requiresCurrentVersion;
         /** Null unless the batch is validated. */
@@ -156,7 +162,8 @@ public final class ChangeBatchCodec {
             this.input = input;
             this.schemas = schemas;
             this.maxColumnCount = maxColumnCount;
-            isVersion1 = readPrefix(input) < 0;
+            formatVersion = input.readUnsigned();
+            boolean isVersion1 = readPrefix(input, formatVersion) < 0;
             if (isVersion1 && validates) {
                 throw createMalformed("its format version is 1, not " + FORMAT_VERSION);
             }
@@ -175,7 +182,7 @@ public final class ChangeBatchCodec {
                         header.getTransactionCount(),
                         schemas,
                         tableIds != null,
-                        isVersion1,
+                        formatVersion,
                         requiresCurrentVersion);
                 if (table != null) {
                     if (tableIds != null && !tableIds.add(table.schema().id())) {
@@ -205,7 +212,7 @@ public final class ChangeBatchCodec {
             int transactionCount,
             SchemaResolver schemas,
             boolean validates,
-            boolean isVersion1,
+            long formatVersion,
             boolean requiresCurrentVersion) {
         int tableId = input.readBounded("tableId", Integer.MAX_VALUE);
         int version = input.readBounded("schemaVersion", Integer.MAX_VALUE);
@@ -220,7 +227,7 @@ public final class ChangeBatchCodec {
         }
         List<SentColumn> sentRows = readColumns(input, rowCount);
         List<SentColumn> sentKeys = readColumns(input, keyCount);
-        Map<Integer, DataType> roundedTypes = isVersion1 ? Map.of() : readRoundedTypes(input, sentRows);
+        Map<Integer, DataType> roundedTypes = formatVersion == 1 ? Map.of() : readRoundedTypes(input, sentRows);
         if (validates) {
             int[] columnIds = new int[sentRows.size()];
             Arrays.setAll(columnIds, index -> sentRows.get(index).id());
@@ -231,7 +238,8 @@ public final class ChangeBatchCodec {
         if (schema == null) {
             return null;
         }
-        ColumnMapper mapper = new ColumnMapper(schema, version, operations, validates);
+        ColumnMapper mapper =
+                new ColumnMapper(schema, version, operations, validates, formatVersion == OMITTED_KEYS_FORMAT_VERSION);
         ColumnVector[] rows = new ColumnVector[schema.columns().size()];
         boolean[] @Nullable [] omitted = null;
         for (int columnIndex = 0; columnIndex < rows.length; columnIndex++) {
@@ -242,13 +250,12 @@ public final class ChangeBatchCodec {
                 omitted[columnIndex] = column.omitted();
             }
         }
+        ColumnVector[] keys = mapper.mapKeyColumns(sentKeys, keyCount);
+        if (omitted != null) {
+            mapper.fillOmittedKeys(rows, omitted, keys);
+        }
         return new TableChanges(
-                schema,
-                operations,
-                transactionIndexes,
-                new Batch(rows, rowCount),
-                new Batch(mapper.mapKeyColumns(sentKeys, keyCount), keyCount),
-                omitted);
+                schema, operations, transactionIndexes, new Batch(rows, rowCount), new Batch(keys, keyCount), omitted);
     }
 
     private static Map<Integer, DataType> readRoundedTypes(BatchInput input, List<SentColumn> columns) {

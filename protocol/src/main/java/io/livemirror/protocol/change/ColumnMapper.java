@@ -3,6 +3,7 @@ package io.livemirror.protocol.change;
 import static io.livemirror.protocol.change.BatchInput.createMalformed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -31,9 +32,11 @@ final class ColumnMapper {
     private final int sentVersion;
     private final byte[] operations;
     private final boolean validates;
+    private final boolean allowsOmittedKeys;
     private boolean @Nullable [] insertFlags;
 
-    ColumnMapper(TableSchema schema, int sentVersion, byte[] operations, boolean validates) {
+    ColumnMapper(TableSchema schema, int sentVersion, byte[] operations, boolean validates, boolean allowsOmittedKeys) {
+        this.allowsOmittedKeys = allowsOmittedKeys;
         this.schema = schema;
         this.sentVersion = sentVersion;
         this.operations = operations;
@@ -55,9 +58,48 @@ final class ColumnMapper {
             if (sent == null) {
                 throw createMalformed("key column \"%s\" is missing".formatted(column.name()));
             }
+            if (sent.omitted() != null) {
+                throw createMissingKey(column);
+            }
             keys[keyIndex] = mapColumn(sent, column, keyCount).vector();
         }
         return keys;
+    }
+
+    /** Gives each row that omits a key column the value in its change's key, by which replay indexes the row. */
+    void fillOmittedKeys(ColumnVector[] rows, boolean[] @Nullable [] omitted, ColumnVector[] keys) {
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+            int columnIndex = schema.findColumnIndex(schema.keyColumnIds().get(keyIndex));
+            boolean[] flags = omitted[columnIndex];
+            if (flags != null) {
+                rows[columnIndex] =
+                        fillKeyColumn(schema.columns().get(columnIndex), rows[columnIndex], flags, keys[keyIndex]);
+            }
+        }
+    }
+
+    private ColumnVector fillKeyColumn(
+            ColumnSchema column, ColumnVector rowValues, boolean[] omitted, ColumnVector keyValues) {
+        VectorBuffer filled = new VectorBuffer(column.type());
+        int keyIndex = 0;
+        for (byte operation : operations) {
+            if (Operation.hasRow(operation)) {
+                int rowIndex = filled.getRowCount();
+                if (!omitted[rowIndex]) {
+                    filled.appendRow(rowValues, rowIndex);
+                } else if (Operation.hasKey(operation)) {
+                    filled.appendRow(keyValues, keyIndex);
+                } else {
+                    throw createMissingKey(column);
+                }
+            }
+            keyIndex += Operation.countKeys(operation);
+        }
+        return filled.toVector();
+    }
+
+    private LivemirrorException createMissingKey(ColumnSchema column) {
+        return createInvalid(SqlState.NOT_NULL_VIOLATION, column, "a key value is missing");
     }
 
     private static @Nullable SentColumn findColumn(List<SentColumn> columns, int columnId, int expectedIndex) {
@@ -179,8 +221,8 @@ final class ColumnMapper {
             }
         }
         if (sent.omitted() != null) {
-            if (isKey) {
-                throw createInvalid(SqlState.NOT_NULL_VIOLATION, column, "a key value is missing");
+            if (isKey && !allowsOmittedKeys) {
+                throw createMissingKey(column);
             }
             boolean[] isInsert = findInsertRows(rowCount);
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.ValueOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -16,6 +17,9 @@ final class TableBuffer {
     private final byte[] insertStateMasks;
 
     private final byte[] updateStateMasks;
+    /** The key columns in which equal values can have different stored forms, such as 1.0 and 1.00. */
+    private final int[] ambiguousKeyIndexes;
+
     private final ChangeRowBuffer rows;
     private final ChangeRowBuffer keys;
     private final ChangeRow defaults;
@@ -24,10 +28,15 @@ final class TableBuffer {
     private long[] operations = new long[16];
     private long[] transactionIndexes = new long[16];
     private int changeCount;
+    private boolean omitsKeyColumns;
 
     TableBuffer(TableSchema schema) {
         this.schema = schema;
         keyColumnIndexes = schema.findKeyColumnIndexes();
+        ambiguousKeyIndexes = Arrays.stream(keyColumnIndexes)
+                .filter(index -> !ValueOrder.isIdentity(
+                        ValueOrder.getPrimaryKeyType(schema.columns().get(index).type())))
+                .toArray();
         int columnCount = schema.columns().size();
         rows = new ChangeRowBuffer(schema, IntStream.range(0, columnCount).toArray());
         keys = new ChangeRowBuffer(schema, keyColumnIndexes);
@@ -61,18 +70,29 @@ final class TableBuffer {
         return changeCount == 0;
     }
 
+    boolean omitsKeyColumns() {
+        return omitsKeyColumns;
+    }
+
     /** Each append method returns the bytes that the change takes when decoded. */
     int appendInsert(ChangeRow row, int transactionIndex) {
         return rows.appendRow(completeRow(row, defaults, insertStateMasks))
                 + appendOperation(Operation.INSERT, transactionIndex);
     }
 
-    int appendUpdate(ChangeRow key, ChangeRow row, int transactionIndex) {
+    int appendUpdate(ChangeRow key, ChangeRow row, boolean mayOmitKeyColumns, int transactionIndex) {
         checkKey(key);
         ChangeRow completed = completeRow(row, key, updateStateMasks);
         boolean changesKey = false;
         for (int columnIndex : keyColumnIndexes) {
             changesKey |= row.differsFrom(key, columnIndex);
+        }
+        for (int columnIndex : ambiguousKeyIndexes) {
+            if (mayOmitKeyColumns && row.isOmitted(columnIndex)) {
+                completed.copyColumn(row, columnIndex);
+                changesKey = true;
+                omitsKeyColumns = true;
+            }
         }
         return rows.appendRow(completed)
                 + (changesKey ? keys.appendRow(key) : 0)
@@ -135,6 +155,7 @@ final class TableBuffer {
         }
         roundedColumns.clear();
         changeCount = 0;
+        omitsKeyColumns = false;
     }
 
     /**

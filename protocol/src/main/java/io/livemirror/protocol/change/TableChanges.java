@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param rows one row per change that has a row, with the columns of {@code schema}
  * @param keys one row per change that has a key, with the key columns of {@code schema} in key order
  * @param omitted null if every row is complete; otherwise, per column, null or one flag per row. An omitted value keeps
- *     the value of the replaced row and is not flagged as null. Inserts and key columns omit nothing.
+ *     the value of the replaced row and is not flagged as null. Inserts omit nothing. An omitted value of a key column is that of the
+ *     change's key, which equals the replaced row's but can have another stored form.
  */
 public record TableChanges(
         TableSchema schema,
@@ -30,13 +31,28 @@ public record TableChanges(
 
     /** Returns whether the row at {@code rowIndex} omits no value. */
     public boolean isRowComplete(int rowIndex) {
-        for (int columnIndex = 0; omitted != null && columnIndex < omitted.length; columnIndex++) {
+        return findOmittedColumn(rowIndex, 0) < 0;
+    }
+
+    /** Returns whether the row at {@code rowIndex} omits a value that only the replaced row has. */
+    public boolean needsReplacedRow(int rowIndex) {
+        int columnIndex = findOmittedColumn(rowIndex, 0);
+        while (columnIndex >= 0
+                && schema.keyColumnIds()
+                        .contains(schema.columns().get(columnIndex).id())) {
+            columnIndex = findOmittedColumn(rowIndex, columnIndex + 1);
+        }
+        return columnIndex >= 0;
+    }
+
+    private int findOmittedColumn(int rowIndex, int fromIndex) {
+        for (int columnIndex = fromIndex; omitted != null && columnIndex < omitted.length; columnIndex++) {
             boolean[] flags = omitted[columnIndex];
             if (flags != null && flags[rowIndex]) {
-                return false;
+                return columnIndex;
             }
         }
-        return true;
+        return -1;
     }
 
     /** Returns the changes of the transactions from {@code startIndex} to {@code endIndex}, exclusive. */

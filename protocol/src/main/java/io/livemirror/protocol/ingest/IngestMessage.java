@@ -73,13 +73,15 @@ public sealed interface IngestMessage {
      * @param nodeId the node that answers
      * @param sourceId the requested source, into which {@code catalogVersion} lets the user ingest, or 0
      * @param incarnationId differs between clusters, also between a copy and its original. Release 0.3.0 sends none.
+     * @param featureLevel the cluster's feature level, or 0 from release 0.3.0
      */
     record Directory(
             int nodeId,
             Map<Integer, String> addresses,
             int sourceId,
             long catalogVersion,
-            @Nullable String incarnationId)
+            @Nullable String incarnationId,
+            int featureLevel)
             implements IngestMessage {}
 
     /**

@@ -55,6 +55,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private final SourceHost host;
     private @Nullable SessionLink link;
     private Map<Integer, NodeDefinition> announcedNodes = Map.of();
+    private int announcedFeatureLevel;
     private @Nullable Login login;
     private int roleId;
     private boolean hasRequest;
@@ -258,7 +259,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                 addresses,
                 sourceId,
                 catalog.version(),
-                catalog.identity().incarnationId());
+                catalog.identity().incarnationId(),
+                catalog.features().clusterLevel());
     }
 
     /** Sends a message and leaves closing to the client, because a close with unread batches would reset the connection. */
@@ -292,7 +294,10 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
 
     private void sendKeepAlive() {
         Catalog catalog = catalogs.getCatalog();
-        if (link != null && !catalog.nodes().equals(announcedNodes)) {
+        if (link != null
+                && (!catalog.nodes().equals(announcedNodes)
+                        || catalog.features().clusterLevel() != announcedFeatureLevel)) {
+            announcedFeatureLevel = catalog.features().clusterLevel();
             announcedNodes = catalog.nodes();
             var _ = socket.write(createDirectory(catalog, 0));
         }

@@ -18,8 +18,13 @@ import java.util.Arrays;
 
 /** The trailer of announcements and of all objects but data files and the catalog: CRC-32C of the payload, version, magic. */
 public final class ObjectEnvelope {
+    /** The version of every object that release 0.3.0 can read. */
+    public static final int BASE_VERSION = 2;
+    /** The version of a listing or an index run with keys that are compared by value, which exist only at feature level 2. */
+    public static final int VALUE_KEYS_VERSION = 3;
+
     private static final int MAGIC = 0x4F534D4C;
-    private static final int VERSION = 2;
+    private static final int VERSION = VALUE_KEYS_VERSION;
     private static final int OLDEST_VERSION = 1;
     private static final int TRAILER_BYTES = 3 * Integer.BYTES;
 
@@ -31,11 +36,11 @@ public final class ObjectEnvelope {
 
     private ObjectEnvelope() {}
 
-    public static byte[] createTrailer(int payloadChecksum) {
+    public static byte[] createTrailer(int payloadChecksum, int version) {
         return ByteBuffer.allocate(TRAILER_BYTES)
                 .order(Layouts.ORDER)
                 .putInt(payloadChecksum)
-                .putInt(VERSION)
+                .putInt(version)
                 .putInt(MAGIC)
                 .array();
     }
@@ -68,12 +73,16 @@ public final class ObjectEnvelope {
 
     /** Returns a record as JSON in an envelope. */
     public static byte[] encodeJson(Record value) {
+        return encodeJson(value, BASE_VERSION);
+    }
+
+    public static byte[] encodeJson(Record value, int version) {
         try {
             byte[] json = MAPPER.writeValueAsBytes(value);
 
             return ByteBuffer.allocate(json.length + TRAILER_BYTES)
                     .put(json)
-                    .put(createTrailer(Checksums.computeChecksum(json)))
+                    .put(createTrailer(Checksums.computeChecksum(json), version))
                     .array();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

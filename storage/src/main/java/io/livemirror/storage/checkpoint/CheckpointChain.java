@@ -111,7 +111,7 @@ final class CheckpointChain {
             }
         }
         for (Listing listing : Listing.splitEntries(entries)) {
-            listingNames.add(objects.uploadJson(listing, term, ObjectName.Kind.LISTING));
+            listingNames.add(objects.uploadJson(listing, listing.chooseFormatVersion(), term, ObjectName.Kind.LISTING));
         }
         watermark = OptionalLong.of(newWatermark);
         lastChangeTimestamp = newLastChangeTimestamp;

@@ -1,6 +1,7 @@
 package io.livemirror.storage.checkpoint;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
@@ -26,6 +27,12 @@ record Listing(List<Entry> tables) {
             listings.add(new Listing(entries.subList(start, end)));
         }
         return listings;
+    }
+
+    int chooseFormatVersion() {
+        return tables.stream().anyMatch(entry -> entry.schema != null && entry.schema.comparesKeysByValue())
+                ? ObjectEnvelope.VALUE_KEYS_VERSION
+                : ObjectEnvelope.BASE_VERSION;
     }
 
     /**

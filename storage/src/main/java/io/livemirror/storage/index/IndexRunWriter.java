@@ -79,7 +79,7 @@ public final class IndexRunWriter {
         }
     }
 
-    public void finishRun() throws IOException {
+    public void finishRun(int formatVersion) throws IOException {
         if (pending.getSize() > 0) {
             writePartition();
         }
@@ -87,7 +87,7 @@ public final class IndexRunWriter {
         for (long value : partitionRecords.build().toArray()) {
             output.writeInteger(value, Long.BYTES);
         }
-        output.writeTrailer();
+        output.writeTrailer(formatVersion);
     }
 
     private void writePartition() throws IOException {

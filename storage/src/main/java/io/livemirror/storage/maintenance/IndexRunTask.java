@@ -122,11 +122,12 @@ public final class IndexRunTask implements Task {
             Destination destination,
             EntryWriter entryWriter) {
         long timestamp = context.snapshots().getHorizon();
+        int formatVersion = table.getVersion().keyCoder().getRunFormatVersion();
         RunSupplier supplier = () -> {
             try (ObjectOutput output = context.objects().createOutput()) {
                 IndexRunWriter writer = new IndexRunWriter(output, firstRowId, endRowId);
                 long maxCode = entryWriter.writeEntries(writer, timestamp);
-                writer.finishRun();
+                writer.finishRun(formatVersion);
                 if (destination.term == null) {
                     return IndexRun.openLocally(
                             context.objects(), output, "local index run of sourceId=" + context.sourceId());

@@ -86,8 +86,12 @@ public final class ObjectOutput extends OutputStream {
 
     /** Ends the content with the trailer of an {@link ObjectEnvelope}. */
     public void writeTrailer() throws IOException {
+        writeTrailer(ObjectEnvelope.BASE_VERSION);
+    }
+
+    public void writeTrailer(int version) throws IOException {
         updateChecksum();
-        write(ObjectEnvelope.createTrailer((int) contentChecksum.getValue()));
+        write(ObjectEnvelope.createTrailer((int) contentChecksum.getValue(), version));
     }
 
     /** Keeps the content in a local file, which is deleted when the result is closed. */

@@ -107,8 +107,12 @@ public final class SourceObjects {
     }
 
     public ObjectName uploadJson(Record value, UploadTerm term, ObjectName.Kind kind) throws IOException {
+        return uploadJson(value, ObjectEnvelope.BASE_VERSION, term, kind);
+    }
+
+    public ObjectName uploadJson(Record value, int version, UploadTerm term, ObjectName.Kind kind) throws IOException {
         try (ObjectOutput output = createOutput()) {
-            output.write(ObjectEnvelope.encodeJson(value));
+            output.write(ObjectEnvelope.encodeJson(value, version));
             return uploadObject(output, term, kind);
         }
     }

@@ -278,7 +278,7 @@ final class ChangeReplayer {
         private void applyKeyUpdate(int oldKeyProbeIndex, int rowOffset, long timestamp) {
             boolean isFound = deleteKey(oldKeyProbeIndex, timestamp);
             replacedProbeIndexes[rowOffset] = oldKeyProbeIndex;
-            if (isFound || isComplete(rowOffset)) {
+            if (isFound || !changes.needsReplacedRow(probes.getRowStart() + rowOffset)) {
                 long overwrittenRowId = deleteCurrentRow(rowOffset, timestamp);
                 anomalyCount += isFound && overwrittenRowId == RecentKeyTable.NO_ROW ? 0 : 1;
                 insertRow(rowOffset, overwrittenRowId, timestamp);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.storage.memory.PageLoader;
@@ -65,7 +66,7 @@ class IndexRunTest {
                                     minCode,
                                     RUN_ROW_COUNT * 3 / 4,
                                     rowId -> (rowId - FIRST_ROW_ID) % 3 != 0);
-                    writer.finishRun();
+                    writer.finishRun(ObjectEnvelope.BASE_VERSION);
                     segments.add(openRun(output));
                 }
             } while (minCode != Long.MIN_VALUE);
@@ -171,7 +172,7 @@ class IndexRunTest {
             IndexRunWriter writer =
                     new IndexRunWriter(output, FIRST_ROW_ID + firstOffset, FIRST_ROW_ID + firstOffset + RUN_ROW_COUNT);
             writer.writeEntries(entries);
-            writer.finishRun();
+            writer.finishRun(ObjectEnvelope.BASE_VERSION);
             return openRun(output);
         }
     }

@@ -79,8 +79,13 @@ public sealed interface SourceEntry {
      *
      * @param tableVersions the version of each table that exists afterwards
      * @param droppedTableIds the tables that no longer exist
+     * @param hasValueKeys whether a definition has {@code comparesKeysByValue}, which needs version 3 of the entry
      */
-    record Tables(long catalogVersion, Map<Integer, Integer> tableVersions, List<Integer> droppedTableIds)
+    record Tables(
+            long catalogVersion,
+            Map<Integer, Integer> tableVersions,
+            List<Integer> droppedTableIds,
+            boolean hasValueKeys)
             implements SourceEntry {}
 
     /** No transaction follows. */

@@ -28,6 +28,9 @@ public final class SourceEntryCodec {
     /** The version of an Open entry that starts digests, and of a snapshot that ends with one. */
     private static final byte DIGEST_VERSION = 3;
 
+    /** Likewise, of a {@link SourceEntry.Tables} that {@linkplain SourceEntry.Tables#hasValueKeys needs it}. */
+    private static final byte VALUE_KEYS_VERSION = 3;
+
     private static final byte CHANGES = 1;
     private static final byte ABANDON = 2;
     private static final byte TABLES = 3;
@@ -68,7 +71,7 @@ public final class SourceEntryCodec {
                 TableVersions.encode(target.putLong(tables.catalogVersion()), tables.tableVersions());
                 target.putInt(tables.droppedTableIds().size());
                 tables.droppedTableIds().forEach(target::putInt);
-                yield target;
+                yield target.put(0, tables.hasValueKeys() ? VALUE_KEYS_VERSION : VERSION);
             }
             case SourceEntry.Checkpoint checkpoint -> {
                 byte[] name = checkpoint.name().getBytes(StandardCharsets.UTF_8);
@@ -119,7 +122,8 @@ public final class SourceEntryCodec {
                 new SourceEntry.Tables(
                         source.getLong(),
                         TableVersions.decode(source),
-                        Stream.generate(source::getInt).limit(source.getInt()).toList());
+                        Stream.generate(source::getInt).limit(source.getInt()).toList(),
+                        header[0] >= VALUE_KEYS_VERSION);
             case CHECKPOINT -> new SourceEntry.Checkpoint(source.getLong(), getText(source));
             case PART -> new SourceEntry.Part(Fields.getBoolean(source));
             case OPEN -> Epoch.decodeOpen(source);

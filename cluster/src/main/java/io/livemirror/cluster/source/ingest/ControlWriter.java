@@ -153,15 +153,18 @@ public final class ControlWriter {
         SourceEntryCodec.EncodedSchemas encoded = SourceEntryCodec.encodeSchemas(
                 changedSchemas, catalog.features().hasLevel2() ? MAX_TABLES_BODY_BYTES : Integer.MAX_VALUE);
         isSplitting = encoded.schemaCount() < changedSchemas.size();
+        List<TableSchema> schemas = changedSchemas.subList(0, encoded.schemaCount());
+        boolean hasValueKeys = schemas.stream().anyMatch(TableSchema::comparesKeysByValue);
         SourceEntry.Tables entry = isSplitting
-                ? createPartialEntry(changedSchemas.subList(0, encoded.schemaCount()))
+                ? createPartialEntry(schemas, hasValueKeys)
                 : new SourceEntry.Tables(
                         catalog.version(),
                         versions,
                         definitions.tableVersions().keySet().stream()
                                 .filter(tableId -> !versions.containsKey(tableId))
-                                .toList());
-        changedSchemas.subList(0, encoded.schemaCount()).stream()
+                                .toList(),
+                        hasValueKeys);
+        schemas.stream()
                 .filter(TableSchema::comparesKeysByValue)
                 .forEach(schema -> valueComparedTableIds.add(schema.id()));
         tablesIndex = Long.MAX_VALUE;
@@ -179,10 +182,10 @@ public final class ControlWriter {
     }
 
     /** A DDL statement returns once the log has its catalog version, so only the last entry may name that. */
-    private SourceEntry.Tables createPartialEntry(List<TableSchema> schemas) {
+    private SourceEntry.Tables createPartialEntry(List<TableSchema> schemas, boolean hasValueKeys) {
         SortedMap<Integer, Integer> versions = new TreeMap<>(definitions.tableVersions());
         schemas.forEach(schema -> versions.put(schema.id(), schema.version()));
-        return new SourceEntry.Tables(definitions.catalogVersion(), versions, List.of());
+        return new SourceEntry.Tables(definitions.catalogVersion(), versions, List.of(), hasValueKeys);
     }
 
     /** Returns whether an earlier leader has logged a part of a catalog that is newer than {@code catalog}. */
