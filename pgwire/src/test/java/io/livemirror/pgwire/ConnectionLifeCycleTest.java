@@ -195,7 +195,7 @@ class ConnectionLifeCycleTest extends ServerTestBase {
     void scriptWithoutAConnectionTruncatesItsResults() {
         List<TextResult> results = server.getSqlService()
                 .runScript(
-                        "livemirror",
+                        server.getSqlService().getCatalog().findRole("livemirror"),
                         Map.of(),
                         "SELECT * FROM generate_series(1, 1000000000000) i; VALUES (1), (NULL)",
                         2)
@@ -210,11 +210,13 @@ class ConnectionLifeCycleTest extends ServerTestBase {
     void scriptResultsAreReservedUntilTheyAreEncoded() {
         SqlService service = server.getSqlService();
         String query = "SELECT repeat('x', 16000) FROM generate_series(1, 1000)";
-        Supplier<ScriptOutcome> runner = () -> service.runScript("livemirror", Map.of(), query, 1000);
-        ScriptOutcome concurrent = service.runScript("livemirror", Map.of(), query, 1000, outcome -> {
-            assertThat(outcome.error()).isNull();
-            return runner.get();
-        });
+        Supplier<ScriptOutcome> runner = () ->
+                service.runScript(server.getSqlService().getCatalog().findRole("livemirror"), Map.of(), query, 1000);
+        ScriptOutcome concurrent = service.runScript(
+                server.getSqlService().getCatalog().findRole("livemirror"), Map.of(), query, 1000, outcome -> {
+                    assertThat(outcome.error()).isNull();
+                    return runner.get();
+                });
         assertThat(concurrent.error()).hasMessageStartingWith("out of memory: the result");
         assertThat(runner.get().requireSuccess().getFirst().rows()).hasSize(1000);
     }

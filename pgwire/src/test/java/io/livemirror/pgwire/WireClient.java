@@ -141,6 +141,13 @@ final class WireClient implements AutoCloseable {
         return replies;
     }
 
+    /** Reads an authentication request, and returns the text after its code. */
+    String readAuthenticationData() throws IOException {
+        assertThat(input.read()).isEqualTo('R');
+        byte[] payload = input.readNBytes(input.readInt() - Integer.BYTES);
+        return new String(payload, Integer.BYTES, payload.length - Integer.BYTES, UTF_8);
+    }
+
     /** Returns null at the end of the connection. */
     String readReply() throws IOException {
         int type = input.read();

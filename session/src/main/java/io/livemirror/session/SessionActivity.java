@@ -1,5 +1,6 @@
 package io.livemirror.session;
 
+import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.query.QueryResult;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -15,6 +16,7 @@ public final class SessionActivity {
     private final int processId;
     private final int secretKey;
     private final String roleName;
+    private final int roleId;
     private final String clientAddress;
     private final Runnable terminator;
     private final Clock clock;
@@ -31,10 +33,11 @@ public final class SessionActivity {
     private volatile @Nullable LivemirrorException cancellation;
 
     SessionActivity(
-            int processId, int secretKey, String roleName, String clientAddress, Runnable terminator, Clock clock) {
+            int processId, int secretKey, RoleDefinition role, String clientAddress, Runnable terminator, Clock clock) {
         this.processId = processId;
         this.secretKey = secretKey;
-        this.roleName = roleName;
+        this.roleName = role.name();
+        this.roleId = role.id();
         this.clientAddress = clientAddress;
         this.terminator = terminator;
         this.clock = clock;
@@ -67,6 +70,10 @@ public final class SessionActivity {
 
     String getRoleName() {
         return roleName;
+    }
+
+    int getRoleId() {
+        return roleId;
     }
 
     void terminateSession() {
@@ -132,6 +139,7 @@ public final class SessionActivity {
         return new SessionStatus(
                 processId,
                 roleName,
+                roleId,
                 truncateText(applicationName),
                 clientAddress,
                 isRunning ? SessionStatus.ACTIVE : isInTransaction ? "idle in transaction" : "idle",

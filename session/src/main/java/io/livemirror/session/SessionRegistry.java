@@ -1,5 +1,6 @@
 package io.livemirror.session;
 
+import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
@@ -25,14 +26,14 @@ final class SessionRegistry implements LocalSessions {
         this.clock = clock;
     }
 
-    synchronized SessionActivity registerSession(String roleName, String clientAddress, Runnable terminator) {
+    synchronized SessionActivity registerSession(RoleDefinition role, String clientAddress, Runnable terminator) {
         int processId;
         do {
             lastSequence = (lastSequence + 1) % SessionStatus.PROCESS_IDS_PER_NODE;
             processId = nodeId * SessionStatus.PROCESS_IDS_PER_NODE + lastSequence;
         } while (sessions.containsKey(processId));
         SessionActivity activity =
-                new SessionActivity(processId, RANDOM.nextInt(), roleName, clientAddress, terminator, clock);
+                new SessionActivity(processId, RANDOM.nextInt(), role, clientAddress, terminator, clock);
         sessions.put(processId, activity);
         return activity;
     }
@@ -64,6 +65,7 @@ final class SessionRegistry implements LocalSessions {
             return SessionSignal.Result.NOT_FOUND;
         }
         if ((signal.secretKey() != null && signal.secretKey() != activity.getSecretKey())
+                || (signal.roleId() != null && signal.roleId() != activity.getRoleId())
                 || (signal.roleName() != null && !signal.roleName().equals(activity.getRoleName()))) {
             return SessionSignal.Result.DENIED;
         }

@@ -61,12 +61,8 @@ final class SessionState {
         return resolveRole(settings.getValue(Settings.ROLE));
     }
 
-    /** Waits until this node knows all revocations. Where anyone can log in as this superuser, there is nothing to protect. */
     void confirmRights() {
-        RoleDefinition role = getCurrentRole();
-        if (service.environment.requiresPassword() || !role.administrator() || role.scramVerifier() != null) {
-            service.environment.propagator().confirmRights();
-        }
+        service.confirmRights(getCurrentRole());
     }
 
     /** Returns the newest definition of a role that an open result was authorized for. */

@@ -20,6 +20,7 @@ import io.livemirror.system.SqlEnvironment;
 import io.livemirror.system.StatusExchange;
 import io.livemirror.system.SystemTables;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -98,25 +99,46 @@ public final class SqlService implements AutoCloseable {
     }
 
     /**
+     * Returns the current definition of a role whose password the caller has checked. It fails if the role or its password was
+     * replaced during that check, or before it without this node's knowledge.
+     */
+    public RoleDefinition confirmLogin(RoleDefinition authenticated) {
+        confirmRights(authenticated);
+        RoleDefinition role = getCatalog().roles().get(authenticated.id());
+        if (role == null || !Objects.equals(role.scramVerifier(), authenticated.scramVerifier())) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PASSWORD,
+                    "password authentication failed for user \"%s\"".formatted(authenticated.name()));
+        }
+        if (!role.canLogin()) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "role \"%s\" is not permitted to log in".formatted(role.name()));
+        }
+        return role;
+    }
+
+    /** Waits until this node knows all revocations. Where anyone can log in as this superuser, there is nothing to protect. */
+    void confirmRights(RoleDefinition role) {
+        if (environment.requiresPassword() || !role.administrator() || role.scramVerifier() != null) {
+            environment.propagator().confirmRights();
+        }
+    }
+
+    /**
      * Opens a session for a role that the caller has authenticated. Only the calling thread may use it.
      *
      * @param settings the initial values of settings, which override the role's
      * @param terminator ends the client's connection without blocking, for {@code pg_terminate_backend}
      */
     public Session openSession(
-            String roleName,
+            RoleDefinition authenticated,
             Map<String, String> settings,
             String clientAddress,
             ResultReceiver receiver,
             Runnable terminator) {
-        RoleDefinition role = getCatalog().findRole(roleName);
-        if (role == null || !role.canLogin()) {
-            throw new LivemirrorException(
-                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                    "role \"%s\" %s"
-                            .formatted(roleName, role == null ? "does not exist" : "is not permitted to log in"));
-        }
-        SessionActivity activity = registry.registerSession(roleName, clientAddress, terminator);
+        RoleDefinition role = confirmLogin(authenticated);
+        SessionActivity activity = registry.registerSession(role, clientAddress, terminator);
         try {
             return new Session(new SessionState(this, role, settings, activity, receiver));
         } catch (RuntimeException exception) {
@@ -130,26 +152,30 @@ public final class SqlService implements AutoCloseable {
      *
      * @param maxRowCount the rows to keep of each result; its query stops there
      */
-    public ScriptOutcome runScript(String roleName, Map<String, String> settings, String script, int maxRowCount) {
-        return runScript(roleName, settings, script, maxRowCount, outcome -> outcome);
+    public ScriptOutcome runScript(RoleDefinition role, Map<String, String> settings, String script, int maxRowCount) {
+        return runScript(role, settings, script, maxRowCount, outcome -> outcome);
     }
 
     /** Runs a script, and keeps the memory of its results reserved until {@code encoder} returns. */
     public <T> T runScript(
-            String roleName,
+            RoleDefinition role,
             Map<String, String> settings,
             String script,
             int maxRowCount,
             Function<ScriptOutcome, T> encoder) {
         try (MemoryReservation memory = memoryPool.createReservation()) {
-            return encoder.apply(collectResults(roleName, settings, script, maxRowCount, memory));
+            return encoder.apply(collectResults(role, settings, script, maxRowCount, memory));
         }
     }
 
     private ScriptOutcome collectResults(
-            String roleName, Map<String, String> settings, String script, int maxRowCount, MemoryReservation memory) {
+            RoleDefinition role,
+            Map<String, String> settings,
+            String script,
+            int maxRowCount,
+            MemoryReservation memory) {
         TextResultCollector collector = new TextResultCollector(maxRowCount, memory);
-        try (Session session = openSession(roleName, settings, "", collector, () -> {})) {
+        try (Session session = openSession(role, settings, "", collector, () -> {})) {
             session.getTransaction().setDefinitionListener(collector);
             session.executeScript(script, maxRowCount + 1L);
         } catch (LivemirrorException error) {
@@ -160,7 +186,7 @@ public final class SqlService implements AutoCloseable {
 
     /** Cancels the statement of a session on any node, if {@code secretKey} is that session's. */
     public void cancelStatement(int processId, int secretKey) {
-        statusExchange.sendSignal(new SessionSignal(processId, secretKey, null, false, null));
+        statusExchange.sendSignal(new SessionSignal(processId, secretKey, null, null, false, null));
     }
 
     @Override

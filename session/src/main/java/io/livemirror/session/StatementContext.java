@@ -178,7 +178,12 @@ final class StatementContext implements EvaluationContext, CatalogSession {
     @Override
     public boolean signalSession(int processId, boolean terminatesSession, @Nullable Long statementStartMicros) {
         SessionSignal signal = new SessionSignal(
-                processId, null, role.administrator() ? null : role.name(), terminatesSession, statementStartMicros);
+                processId,
+                null,
+                role.administrator() ? null : role.name(),
+                role.administrator() ? null : role.id(),
+                terminatesSession,
+                statementStartMicros);
         SessionSignal.Result result = state.service.statusExchange.sendSignal(signal);
         if (result == SessionSignal.Result.DENIED) {
             throw new LivemirrorException(

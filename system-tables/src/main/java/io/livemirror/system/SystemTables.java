@@ -166,6 +166,7 @@ public final class SystemTables {
     }
 
     private static boolean canInspect(RoleDefinition role, SessionStatus session) {
-        return role.administrator() || role.name().equals(session.roleName());
+        return role.administrator()
+                || (session.roleId() == null ? role.name().equals(session.roleName()) : role.id() == session.roleId());
     }
 }

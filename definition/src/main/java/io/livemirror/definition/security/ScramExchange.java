@@ -10,6 +10,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
@@ -70,6 +71,10 @@ public final class ScramExchange {
         return supportsChannelBinding
                 ? List.of(SCRAM_SHA_256_PLUS.getName(), SCRAM_SHA_256.getName())
                 : List.of(SCRAM_SHA_256.getName());
+    }
+
+    public boolean usesVerifier(ScramVerifier other) {
+        return MessageDigest.isEqual(verifier.storedKey(), other.storedKey());
     }
 
     public String getServerFirstMessage() {

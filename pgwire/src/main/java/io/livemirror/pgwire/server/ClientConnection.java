@@ -117,7 +117,7 @@ final class ClientConnection {
         String clientAddress = tcpSocket.getInetAddress().getHostAddress();
         ResponseEncoder responses = socket.getResponses();
         try (Session session =
-                service.openSession(login.roleName(), login.settings(), clientAddress, responses, this::terminate)) {
+                service.openSession(login.role(), login.settings(), clientAddress, responses, this::terminate)) {
             closeDeadlineNanos = NO_DEADLINE;
             established = new Established(socket, session.getActivity());
             MessageHandler handler = new MessageHandler(session, responses);

@@ -32,7 +32,7 @@ final class StartupHandler {
     private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
 
     /** An authenticated role, and the settings of its startup message. */
-    record Login(String roleName, Map<String, String> settings) {}
+    record Login(RoleDefinition role, Map<String, String> settings) {}
 
     private final SqlService service;
     private final PgwireOptions options;
@@ -78,8 +78,7 @@ final class StartupHandler {
             throw new LivemirrorException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the startup message has no user name");
         }
-        authenticateRole(roleName);
-        return new Login(roleName, extractSettings(parameters));
+        return new Login(authenticateRole(roleName), extractSettings(parameters));
     }
 
     private Map<String, String> readParameters(FrontendMessage message, int version) {
@@ -119,13 +118,18 @@ final class StartupHandler {
         return settings;
     }
 
-    private void authenticateRole(String roleName) throws IOException {
+    private RoleDefinition authenticateRole(String roleName) throws IOException {
         Catalog catalog = service.getCatalog();
         RoleDefinition role = catalog.findRole(roleName);
         if (options.requiresPassword() || (role != null && role.scramVerifier() != null)) {
             verifyPassword(roleName, ScramVerifier.forRole(catalog, roleName));
         }
         socket.getResponses().writeAuthentication(AUTHENTICATION_OK, new byte[0]);
+        if (role == null) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"%s\" does not exist".formatted(roleName));
+        }
+        return role;
     }
 
     private void verifyPassword(String roleName, ScramVerifier verifier) throws IOException {

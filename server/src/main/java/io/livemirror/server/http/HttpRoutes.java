@@ -67,12 +67,12 @@ public record HttpRoutes(
             Map<String, String> settings =
                     Map.of("application_name", request.path("application_name").asText("http"));
             return sql.runScript(
-                    role.name(), settings, request.path("sql").asText(), MAX_ROW_COUNT, HttpRoutes::encodeOutcome);
+                    role, settings, request.path("sql").asText(), MAX_ROW_COUNT, HttpRoutes::encodeOutcome);
         }
         if (!path.startsWith(ADMINISTRATION_PREFIX)) {
             return HttpResponse.createError(HTTP_NOT_FOUND, "the path does not exist");
         }
-        if (!role.administrator()) {
+        if (!sql.confirmLogin(role).administrator()) {
             throw new LivemirrorException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "role \"%s\" is not an administrator".formatted(role.name()));
         }

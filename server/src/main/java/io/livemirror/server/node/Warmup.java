@@ -73,8 +73,7 @@ final class Warmup {
             catalog.roles().values().stream()
                     .filter(RoleDefinition::canLogin)
                     .max(Comparator.comparing(RoleDefinition::administrator))
-                    .ifPresent(role ->
-                            sql.runScript(role.name(), SETTINGS, query, 1).requireSuccess());
+                    .ifPresent(role -> sql.runScript(role, SETTINGS, query, 1).requireSuccess());
             return true;
         } catch (LivemirrorException e) {
             LOGGER.info("A warm-up query ended early: {}", e.getMessage());

@@ -1,12 +1,13 @@
 package io.livemirror.server.security;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.ScramExchange;
 import io.livemirror.definition.security.ScramVerifier;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,10 +34,13 @@ public final class Authenticator {
                 clientFirstMessage);
     }
 
-    /** Completes the {@code exchange} that was started for {@code user}. */
+    /** Completes the {@code exchange} that was started for {@code user}, unless the password has changed since. */
     public RoleDefinition authenticateProof(
             String user, ScramExchange exchange, String clientFinalMessage, String client) {
-        return admitRole(user, client, () -> exchange.verifyProof(clientFinalMessage) != null);
+        return admitRole(
+                user,
+                client,
+                verifier -> exchange.verifyProof(clientFinalMessage) != null && exchange.usesVerifier(verifier));
     }
 
     /**
@@ -45,17 +49,14 @@ public final class Authenticator {
      * @param client names the connection in the log, or is null if a failure is no attempt to log in
      */
     public RoleDefinition authenticate(String user, @Nullable String password, @Nullable String client) {
-        return admitRole(
-                user,
-                client,
-                () -> password != null
-                        && ScramVerifier.forRole(catalogs.getCatalog(), user).matchesPassword(password));
+        return admitRole(user, client, verifier -> password != null && verifier.matchesPassword(password));
     }
 
-    private RoleDefinition admitRole(String user, @Nullable String client, BooleanSupplier passwordCheck) {
-        RoleDefinition role = catalogs.getCatalog().findRole(user);
-        boolean isAdmitted =
-                (role != null && role.scramVerifier() == null && !requiresPassword) || passwordCheck.getAsBoolean();
+    private RoleDefinition admitRole(String user, @Nullable String client, Predicate<ScramVerifier> passwordCheck) {
+        Catalog catalog = catalogs.getCatalog();
+        RoleDefinition role = catalog.findRole(user);
+        boolean isAdmitted = (role != null && role.scramVerifier() == null && !requiresPassword)
+                || passwordCheck.test(ScramVerifier.forRole(catalog, user));
         if (role == null || !role.canLogin() || !isAdmitted) {
             if (client != null) {
                 // An unknown name is not logged, because it can be a mistyped password.
