@@ -30,7 +30,7 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
     /** Restores the backup {@code requestedName}, or the newest if that is null. Returns a summary for the operator. */
     public String restoreBackup(@Nullable String requestedName)
             throws IOException, InterruptedException, ExecutionException {
-        String name = chooseBackup(requestedName);
+        String name = new BackupChooser(backups).chooseBackup(requestedName);
         StoredBackup backup = backups.readManifest(name);
         BackupManifest manifest = backup.manifest();
         Catalog catalog = createIndependentCatalog(CatalogStore.decodeCatalog(manifest.catalog(), name));
@@ -60,20 +60,6 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         }
         catalogs.writeTombstone(catalog.version() - 1);
         return summary.toString();
-    }
-
-    private String chooseBackup(@Nullable String requestedName) throws IOException {
-        List<String> names = backups.listNames();
-        if (names.isEmpty()) {
-            throw new LivemirrorException(
-                    SqlState.UNDEFINED_OBJECT, "--from has no complete backup made by `livemirror backup`");
-        }
-        if (requestedName != null && !names.contains(requestedName)) {
-            throw new LivemirrorException(
-                    SqlState.UNDEFINED_OBJECT,
-                    "backup \"%s\" does not exist; --from has %s".formatted(requestedName, String.join(", ", names)));
-        }
-        return requestedName == null ? names.getLast() : requestedName;
     }
 
     private long copyObject(StoredBackup backup, String key) throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -47,21 +48,28 @@ public record BackupStore(ObjectStore store) {
                 .toList();
     }
 
-    /** Deletes all but the newest {@code keptCount} backups, with the objects that only they use. */
-    public void deleteOldBackups(int keptCount) throws IOException {
-        List<String> names = listNames();
-        List<String> oldNames = names.subList(0, Math.max(0, names.size() - keptCount));
+    /**
+     * Deletes all but the newest {@code keptCount} backups of {@code incarnationId}, with the objects that only they use. It
+     * also deletes each damaged manifest that is older than the kept ones.
+     */
+    void deleteOldBackups(String incarnationId, int keptCount) throws IOException {
+        List<String> oldNames = new ArrayList<>();
+        List<String> keptNames = new ArrayList<>();
         // This also completes the deletions that were interrupted.
         Set<String> unusedKeys = listPendingDeletions();
-        for (String name : oldNames) {
-            try {
-                unusedKeys.addAll(listStoredKeys(List.of(name)));
-            } catch (UnreadableFileException e) {
-                LoggerFactory.getLogger(BackupStore.class)
-                        .warn("The objects that only backup {} used are not deleted: {}", name, e.getMessage());
+        int newerCount = 0;
+        for (String name : listNames().reversed()) {
+            StoredBackup backup = findManifest(name);
+            if (backup == null) {
+                (newerCount < keptCount ? keptNames : oldNames).addFirst(name);
+            } else if (backup.manifest().incarnationId().equals(incarnationId) && newerCount++ >= keptCount) {
+                oldNames.addFirst(name);
+                unusedKeys.addAll(backup.listStoredKeys());
+            } else {
+                keptNames.add(name);
             }
         }
-        unusedKeys.removeAll(listStoredKeys(names.subList(oldNames.size(), names.size())));
+        unusedKeys.removeAll(listStoredKeys(keptNames));
         String deletionKey = DELETION_PREFIX + NAME_FORMAT.format(Instant.now()) + "-" + UUID.randomUUID();
         store.put(deletionKey, MemorySegment.ofArray(ObjectEnvelope.encodeJson(new Deletion(unusedKeys))));
         for (String name : oldNames) {
@@ -90,6 +98,20 @@ public record BackupStore(ObjectStore store) {
 
     StoredBackup readManifest(String name) throws IOException {
         return StoredBackup.decodeBackup(store.get(MANIFEST_PREFIX + name), MANIFEST_PREFIX + name);
+    }
+
+    /** Returns null if the manifest is damaged, or another command has deleted it. */
+    @Nullable
+    StoredBackup findManifest(String name) throws IOException {
+        try {
+            return readManifest(name);
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (UnreadableFileException e) {
+            LoggerFactory.getLogger(BackupStore.class)
+                    .warn("Backup {} cannot be restored, and its objects are unknown: {}", name, e.getMessage());
+            return null;
+        }
     }
 
     /** Completes a backup, and returns its name. Returns null and stores nothing if a deletion takes one of its objects. */

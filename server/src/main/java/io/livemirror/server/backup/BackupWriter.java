@@ -12,6 +12,8 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Copies one cut of a running cluster, through a node's HTTP port, to a {@link BackupStore}. */
 public final class BackupWriter {
@@ -26,24 +28,30 @@ public final class BackupWriter {
         this.backups = backups;
     }
 
-    /** Returns a summary for the operator. */
-    public String writeBackup(Duration cutTimeout) throws IOException, InterruptedException, ExecutionException {
+    /** Passes a summary to {@code output}, and then deletes all but {@code keptCount} of this cluster's backups, if that is set. */
+    public void writeBackup(Duration cutTimeout, @Nullable Integer keptCount, Consumer<String> output)
+            throws IOException, InterruptedException, ExecutionException {
         if (new CatalogStore(backups.store()).findNewestVersion() > 0) {
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "--to is the object store of a cluster; choose another directory or prefix");
         }
+        BackupManifest manifest;
         try {
             // A backup has everything that was saved before it began, so that time orders overlapping ones.
             Instant startTime = backups.chooseStartTime(Instant.now());
-            return new BackupUpload(
+            manifest = waitForCut(cutTimeout);
+            output.accept(new BackupUpload(
                             backups,
-                            waitForCut(cutTimeout),
+                            manifest,
                             (key, offset) -> node.sendAction(
                                     "backup-read", Map.of("backup_id", backupId, "key", key, "offset", offset)))
-                    .uploadBackup(startTime);
+                    .uploadBackup(startTime));
         } finally {
             endBackup();
+        }
+        if (keptCount != null) {
+            backups.deleteOldBackups(manifest.incarnationId(), keptCount);
         }
     }
 

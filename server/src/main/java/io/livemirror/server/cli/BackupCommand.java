@@ -32,7 +32,7 @@ final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--keep",
             paramLabel = "COUNT",
-            description = "Afterwards, deletes all but this many backups. By default all are kept.")
+            description = "Afterwards, deletes all but this many of the cluster's backups. By default all are kept.")
     private @Nullable Integer keptCount;
 
     @Option(
@@ -56,10 +56,8 @@ final class BackupCommand implements Callable<Integer> {
         try (StoreOptions stores = storeOptions;
                 AdministrationClient node = server.connect()) {
             BackupStore backups = new BackupStore(stores.openStore("--to", target, false));
-            System.out.println(new BackupWriter(node, backups).writeBackup(Duration.ofSeconds(cutTimeoutSeconds)));
-            if (keptCount != null) {
-                backups.deleteOldBackups(keptCount);
-            }
+            new BackupWriter(node, backups)
+                    .writeBackup(Duration.ofSeconds(cutTimeoutSeconds), keptCount, System.out::println);
         }
         return 0;
     }

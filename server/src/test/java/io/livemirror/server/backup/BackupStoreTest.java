@@ -47,7 +47,7 @@ class BackupStoreTest {
         writeBackup(backups, START_TIME.plusSeconds(1), "later");
         writeBackup(backups, slowStartTime, "first");
 
-        backups.deleteOldBackups(1);
+        backups.deleteOldBackups("cluster", 1);
 
         assertThat(restoreBackup(null)).isEqualTo("later");
         assertThat(objects.list("objects/")).hasSize(1);
@@ -92,7 +92,7 @@ class BackupStoreTest {
         objects.put(storedKey, MemorySegment.ofArray(content));
 
         writeBackup(backups, START_TIME, text);
-        backups.deleteOldBackups(1);
+        backups.deleteOldBackups("cluster", 1);
 
         assertThat(restoreBackup(null)).isEqualTo(text);
         assertThat(objects.list("objects/")).hasSize(1);
@@ -128,10 +128,47 @@ class BackupStoreTest {
         writeBackup(backups, START_TIME, "first");
         objects.put(objects.list("backups/").getFirst(), MemorySegment.ofArray(new byte[100]));
 
-        backups.deleteOldBackups(1);
+        backups.deleteOldBackups("cluster", 1);
 
         assertThat(backups.listNames()).hasSize(1);
         assertThat(restoreBackup(null)).isEqualTo("first");
+    }
+
+    @Test
+    void deletionLeavesTheBackupsOfOtherClusters() throws Exception {
+        writeSeries("cluster/cluster/1 other/other/2 cluster/drill/3 cluster/drill/4");
+        List<String> names = backups.listNames();
+
+        backups.deleteOldBackups("drill", 1);
+
+        assertThat(backups.listNames()).containsExactly(names.get(0), names.get(1), names.get(3));
+        assertThat(objects.list("objects/")).hasSize(3);
+        assertThat(restoreBackup(names.get(0))).isEqualTo("cluster/cluster/1");
+        assertThat(restoreBackup(names.get(1))).isEqualTo("other/other/2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cluster/cluster/1 other/other/2",
+                "cluster/cluster/2 cluster/drill/1",
+                "cluster/drill/1 cluster/cluster/2 cluster/drill/3"
+            })
+    void restoreNeedsANameIfTheNewestBackupMayBeAnotherClusters(String series) throws Exception {
+        writeSeries(series);
+
+        assertThatThrownBy(() -> restoreBackup(null))
+                .hasMessageContainingAll(
+                        "--backup", backups.listNames().reversed().get(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"cluster/cluster/1 cluster/restored/1", "cluster/cluster/1 cluster/drill/1 cluster/cluster/2"})
+    void restoreTakesTheNewestBackupIfItsClusterSupersedesTheOthers(String series) throws Exception {
+        writeSeries(series);
+
+        assertThat(series).endsWith(" " + restoreBackup(null));
     }
 
     @Test
@@ -166,9 +203,17 @@ class BackupStoreTest {
         assertThat(readText(new DirectoryObjectStore(target))).isEqualTo("first");
     }
 
+    /** Writes a backup for each CLUSTER_ID/INCARNATION_ID/CUT_MICROS in {@code series}, with that as its text. */
+    private void writeSeries(String series) throws Exception {
+        for (String text : series.split(" ", -1)) {
+            String[] fields = text.split("/", -1);
+            writeBackup(backups, START_TIME, text, 2, fields[0], fields[1], Long.parseLong(fields[2]));
+        }
+    }
+
     private static void runCommand(BackupStore store, boolean isDeletion) throws Exception {
         if (isDeletion) {
-            store.deleteOldBackups(1);
+            store.deleteOldBackups("cluster", 1);
         } else {
             writeBackup(store, START_TIME.plusSeconds(2), "first");
         }
@@ -180,14 +225,26 @@ class BackupStoreTest {
 
     private static String writeBackup(BackupStore store, Instant startTime, String text, int featureLevel)
             throws Exception {
-        CatalogEditor editor = new CatalogEditor(Catalog.createInitial("cluster"));
+        return writeBackup(store, startTime, text, featureLevel, "cluster", "cluster", 0);
+    }
+
+    private static String writeBackup(
+            BackupStore store,
+            Instant startTime,
+            String text,
+            int featureLevel,
+            String clusterId,
+            String incarnationId,
+            long cutMicros)
+            throws Exception {
+        CatalogEditor editor = new CatalogEditor(Catalog.createInitial(clusterId));
         editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "a", false));
         editor.registerFeatures(1, new FeatureRange(featureLevel, featureLevel));
         int sourceId = editor.createSource("shard", false, null).id();
         BackupManifest.SourceCut cut = new BackupManifest.SourceCut(
                 sourceId, SourceEntryCodec.encodeSnapshot(SourceSnapshot.EMPTY), List.of(KEY));
-        BackupManifest manifest =
-                new BackupManifest("cluster", CatalogStore.encodeCatalog(editor.build()), 0, List.of(cut), Map.of());
+        BackupManifest manifest = new BackupManifest(
+                incarnationId, CatalogStore.encodeCatalog(editor.build()), cutMicros, List.of(cut), Map.of());
         MemoryObjectStore cluster = new MemoryObjectStore();
         cluster.put(KEY, MemorySegment.ofArray(ObjectEnvelope.encodeJson(new Content(text))));
         return new BackupUpload(store, manifest, new BackupStore(cluster)::readChunk).uploadBackup(startTime);
