@@ -96,6 +96,26 @@ class ManyTablesMemoryTest extends ReplicaPairTest {
     }
 
     @Test
+    void spillsTheBuffersOfManyTablesInFewJobs() {
+        List<TableSchema> schemas = IntStream.range(2, 402)
+                .mapToObj(id -> TestSchemas.createSchema(id, DataType.BIGINT))
+                .toList();
+        schemas.forEach(source::defineTable);
+        long timestamp =
+                pair.commitChanges(() -> schemas.forEach(schema -> source.insertRow(schema.id(), createRow(1, "created"))));
+        pair.clock.advanceTime(Duration.ofSeconds(1));
+
+        pair.follower.doWork();
+
+        assertThat(pair.follower.executor.getTaskCount()).isBetween(1, schemas.size() / 10);
+        pair.follower.finishWork(Duration.ZERO);
+        assertThat(getBufferBytes(pair.follower)).isZero();
+        try (SnapshotPin pin = pair.pinSnapshot(pair.follower, timestamp)) {
+            schemas.forEach(schema -> source.assertSnapshot(pin, schema));
+        }
+    }
+
+    @Test
     void pausesAStoreWithoutBuffersOnceOthersHaveOverrunTheBudget() throws Exception {
         List<TableSchema> schemas =
                 IntStream.range(2, 42).mapToObj(this::defineWideTable).toList();

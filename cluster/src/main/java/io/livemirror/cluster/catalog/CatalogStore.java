@@ -1,5 +1,6 @@
 package io.livemirror.cluster.catalog;
 
+import java.util.UUID;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -45,6 +46,10 @@ public final class CatalogStore {
             .build();
 
     private final ObjectStore objectStore;
+    private volatile @Nullable VerifiedCatalog lastVerified;
+
+    /** A catalog, and the digest of stored bytes that decode to it. */
+    private record VerifiedCatalog(UUID digest, Catalog catalog) {}
 
     public CatalogStore(ObjectStore objectStore) {
         this.objectStore = objectStore;
@@ -121,8 +126,16 @@ public final class CatalogStore {
     /** Returns whether the store has {@code catalog}, undamaged. */
     boolean containsCatalog(Catalog catalog) throws IOException {
         try {
-            return catalog.equals(findCatalog(catalog.version()));
-        } catch (NoSuchFileException e) {
+            String key = formatKey(catalog.version());
+            byte[] content = objectStore.get(key);
+            // Decoding takes several times the size of a large catalog, and a node asks every few seconds.
+            VerifiedCatalog candidate = new VerifiedCatalog(UUID.nameUUIDFromBytes(content), catalog);
+            if (!candidate.equals(lastVerified) && !catalog.equals(decodeCatalog(content, key))) {
+                return false;
+            }
+            lastVerified = candidate;
+            return true;
+        } catch (NoSuchFileException | LivemirrorException e) {
             return false;
         }
     }

@@ -28,6 +28,8 @@ public final class JobRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(JobRunner.class);
 
     private static final int MAX_BATCH_SIZE = 32;
+    /** Each visit of a table reads the pins of all jobs, so a job for each of many tables would cost their square. */
+    private static final int MAX_UNBATCHED_JOB_COUNT = 16;
 
     private final SourceContext context;
     private final Executor background;
@@ -45,7 +47,7 @@ public final class JobRunner {
     private static final class Job {
         final Queue<Submission> submissions = new ArrayDeque<>(1);
         final Pin pin;
-        final long firstObjectNumber;
+        long firstObjectNumber;
 
         Job(Pin pin, long firstObjectNumber) {
             this.pin = pin;
@@ -86,13 +88,27 @@ public final class JobRunner {
         if (openBatch == null) {
             openBatch = createJob();
         }
+        // A new term counts from 1 again.
+        openBatch.firstObjectNumber = Math.min(openBatch.firstObjectNumber, role.getNextObjectNumber());
         openBatch.submissions.add(new Submission(task, onFinished));
         if (openBatch.submissions.size() == MAX_BATCH_SIZE) {
-            startBatch();
+            submitOpenBatch();
         }
     }
 
+    /** Returns whether more jobs wait than the background threads can run. */
+    boolean hasBacklog() {
+        return unfinishedJobs.size() > MAX_UNBATCHED_JOB_COUNT;
+    }
+
+    /** Starts the incomplete batch, unless it would wait for earlier jobs anyway. */
     void startBatch() {
+        if (!hasBacklog()) {
+            submitOpenBatch();
+        }
+    }
+
+    private void submitOpenBatch() {
         Job job = openBatch;
         if (job != null) {
             openBatch = null;
