@@ -16,5 +16,4 @@ work is bounded.
 
 **Cost.** A catch-up of over 20 s competes with the node's other sources, and can raise their lag.
 
-**Still open in D13.** A corrupt data file without a good copy stops its source's sender once the retained log is full. Replay
-cannot apply that table's changes, so a fix must store them in the object store, and replay them from there after a repair.
+The other half of D13 is [a corrupt file that stopped its source](d13-corrupt-file-stops-its-source.md).

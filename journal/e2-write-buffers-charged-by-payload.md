@@ -21,16 +21,24 @@ heap, and was charged nothing.
 - Replay then waited for one synced object per table. While memory is short, the small flushes of up to 32 tables now share a pack.
 - A shortage of heap no longer makes index runs smaller, which frees none.
 
-**Still open.** In `wide_tables_exhaust_heap.py` the node no longer stops, but it saved only 2 to 8 of each source's 10 transactions in the
-script's 90 s, on four cores of a busy machine. Each of the 36,000 rows needs a flush that also rewrites its table's previous file of 200
-columns. Profiles showed synced uploads, then `isOverloaded` visiting every table, and both were reduced without a measurable gain. Leaving the
-previous file out of a flush while memory is short has not been tried.
+**Second attempt.** `wide_tables_exhaust_heap.py` still saved only 2 to 8 of each source's 10 transactions in 90 s, and once ran out of heap. The
+collector's log showed a heap of 384 MiB that stayed above 90% with 7,000 allocation stalls, although a dump had about 160 MiB of reachable objects.
+The rest had survived a few young collections, and only waited for an old one. Each step was measured once, on four cores:
+
+| Change | The script's result |
+| --- | --- |
+| None | 2 to 6 transactions |
+| Footers beyond their budget are evicted. They had been weakly referenced, and only an old collection clears such references. Listings are split at 1 MiB, and a shortage of heap visits only the tables with buffers. | 5 to 10 |
+| A buffer keeps its first 64 rows row by row (`CompactRows`): 7 KB instead of 340 KB for a row of 200 columns. | Passes; the whole script takes 84 s |
+| The tables with buffers are tracked as they change, and a small file's columns share their arrays. | Passes in 77 s |
+
+`tools/repro/stress/random_schema_load.py` then kept the heap full for minutes after an S3 outage with 8,850 tables. Each had a job with its own pin,
+and each visit of a table sorted all pins. A source with over 16 unfinished jobs now batches the further ones. The periodic check of the stored catalog
+also decoded all of it each time, and now compares a digest first.
 
 **Rejected.** Smaller first arrays: kernels need 64 spare elements, so that saves under half and bounds nothing.
 
-**Tests.** `ManyTablesMemoryTest` and `TableSequenceTest`.
+**Tests.** `ManyTablesMemoryTest`, `FooterBudgetTest` and `TableSequenceTest`.
 
 **Cost.** An append sums its columns' array lengths. Writes to more columns than fit the heap's share wait for flushes.
-
-**Still open.** tools/repro/stress/wide_tables_exhaust_heap.py fails after these fixes. In most runs the node only saved too slowly, but in the last its
-log thread ran out of heap.
+The first 64 rows of a buffer are copied twice, and a query copies each column that it reads of such a buffer.

@@ -134,10 +134,16 @@ public interface SourceStore extends AutoCloseable {
     List<ObjectName> listDamagedObjects();
 
     /**
-     * Returns whether one of those has made a table unreadable. The store then uploads nothing, and only a restore after
-     * the repair brings the table back. Thread-safe.
+     * Returns whether one of those has made a table unreadable. The store then uploads nothing unless it may {@linkplain #enableDeferral defer} the
+     * table, and only a restore after the repair brings the table back. Thread-safe.
      */
     boolean hasUnreadableTable();
+
+    /**
+     * Lets checkpoints go on while a table is unreadable, by storing its changes for a later restore. Every node must have
+     * feature level 2. Thread-safe.
+     */
+    void enableDeferral();
 
     /** Reports damage that was found without this store. Thread-safe. */
     void recordDamage(UnreadableFileException error);

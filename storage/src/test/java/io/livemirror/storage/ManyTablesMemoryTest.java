@@ -101,8 +101,8 @@ class ManyTablesMemoryTest extends ReplicaPairTest {
                 .mapToObj(id -> TestSchemas.createSchema(id, DataType.BIGINT))
                 .toList();
         schemas.forEach(source::defineTable);
-        long timestamp =
-                pair.commitChanges(() -> schemas.forEach(schema -> source.insertRow(schema.id(), createRow(1, "created"))));
+        long timestamp = pair.commitChanges(
+                () -> schemas.forEach(schema -> source.insertRow(schema.id(), createRow(1, "created"))));
         pair.clock.advanceTime(Duration.ofSeconds(1));
 
         pair.follower.doWork();

@@ -22,6 +22,8 @@ public final class ObjectEnvelope {
     public static final int BASE_VERSION = 2;
     /** The version of a listing or an index run with keys that are compared by value, which exist only at feature level 2. */
     public static final int VALUE_KEYS_VERSION = 3;
+    /** The version of a manifest with deferred tables and of a change object, which likewise need feature level 2. */
+    public static final int DEFERRAL_VERSION = 3;
 
     private static final int MAGIC = 0x4F534D4C;
     private static final int VERSION = VALUE_KEYS_VERSION;

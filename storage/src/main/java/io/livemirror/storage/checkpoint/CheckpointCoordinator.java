@@ -56,6 +56,7 @@ public final class CheckpointCoordinator {
     private final SourceTables tables;
     private final MaintenanceScheduler scheduler;
     private final StoreListener listener;
+    private final DeferredChanges deferredChanges;
 
     /** Null until the first checkpoint of a term, which cannot extend another uploader's chain. */
     private @Nullable CheckpointChain chain;
@@ -101,7 +102,12 @@ public final class CheckpointCoordinator {
     }
 
     public CheckpointCoordinator(
-            MaintenanceContext context, SourceTables tables, MaintenanceScheduler scheduler, StoreListener listener) {
+            MaintenanceContext context,
+            SourceTables tables,
+            MaintenanceScheduler scheduler,
+            DeferredChanges deferredChanges,
+            StoreListener listener) {
+        this.deferredChanges = deferredChanges;
         this.context = context;
         this.tables = tables;
         this.scheduler = scheduler;
@@ -113,11 +119,16 @@ public final class CheckpointCoordinator {
         lastGarbageNanos = nextReadNanos;
     }
 
-    public void restoreCheckpoint(String checkpointName, boolean withIndex) throws IOException {
+    /** {@code knownCorruptions} are those that an earlier store has found, by table id. */
+    public void restoreCheckpoint(
+            String checkpointName, boolean withIndex, Map<Integer, TableCorruption> knownCorruptions)
+            throws IOException {
         ObjectName name = parseName(checkpointName);
         try (var _ = source.objects().referenceAllObjects()) {
             CheckpointState state = CheckpointState.readCheckpoint(source.objects(), name, null);
-            new CheckpointRestorer(source, tables, state).restoreState(withIndex);
+            CheckpointRestorer restorer = new CheckpointRestorer(source, tables, state);
+            restorer.restoreState(withIndex);
+            deferredChanges.startRecording(restorer.deferUnreadableTables(knownCorruptions));
             role.setCommittedNames(state.getReferencedNames());
             committed = new Committed(state);
         }
@@ -134,6 +145,9 @@ public final class CheckpointCoordinator {
 
     public void setUploadTerm(long termNumber) {
         if (termNumber != role.getTermNumber()) {
+            if (role.getTermNumber() != 0) {
+                deferredChanges.discardRecording();
+            }
             role.setTermNumber(termNumber);
             if (unreadName != null) {
                 role.setCommittedNames(null);
@@ -171,6 +185,7 @@ public final class CheckpointCoordinator {
                 term,
                 needsNewBase || chain == null ? new CheckpointChain(source, term) : chain,
                 last == null ? Map.of() : last.movedFilesByTableId,
+                deferredChanges.captureCut(),
                 listener.describeLogPosition());
         needsNewBase = false;
         isWriting = true;
@@ -193,6 +208,7 @@ public final class CheckpointCoordinator {
 
     private void finishCheckpoint(CheckpointTask task, long termNumber, @Nullable Exception failure) {
         isWriting = false;
+        deferredChanges.discardIfLost();
         if (termNumber != role.getTermNumber()) {
             return;
         }
@@ -212,6 +228,10 @@ public final class CheckpointCoordinator {
         nextReadNanos = source.clock().getMonotonicNanos();
         if (unreadName.uploadTerm() != role.getTermNumber()) {
             role.setCommittedNames(null);
+            Committed last = committed;
+            if (last == null || !last.name.equals(unreadName)) {
+                deferredChanges.discardRecording();
+            }
         }
     }
 
@@ -320,9 +340,10 @@ public final class CheckpointCoordinator {
                     CheckpointState.readCheckpoint(source.objects(), name, previous == null ? null : previous.state);
             result = new Committed(state);
             adoptions = state.listNeededObjects(tables).iterator();
+            Set<Integer> deferredTableIds = state.getManifest().listDeferredTableIds();
             unreadableTables = state.getTables().stream()
                     .map(table -> table.entry)
-                    .filter(entry -> entry.epochs().getLast().isUnreadable())
+                    .filter(entry -> entry.epochs().getLast().isUnreadable() && !deferredTableIds.contains(entry.id()))
                     .toList();
         }
 

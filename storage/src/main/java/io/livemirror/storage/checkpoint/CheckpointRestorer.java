@@ -3,9 +3,11 @@ package io.livemirror.storage.checkpoint;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.file.SequentialReader;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.maintenance.IndexLoader;
+import io.livemirror.storage.maintenance.InlineReplay;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
@@ -17,11 +19,15 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import org.slf4j.LoggerFactory;
 
 /** Loads a checkpoint into an empty store. It reads the keys only of the rows that no index run covers. */
@@ -45,55 +51,152 @@ final class CheckpointRestorer {
         tables.restoreCounters(manifest.anomalyCount(), manifest.lastCommitTimestamp());
         manifest.droppedTableIds().forEach(tables::removeTable);
 
+        // A reader of one snapshot does not wait for deferred changes, and finds their tables unreadable.
+        Set<Integer> deferredTableIds = withIndex ? manifest.listDeferredTableIds() : Set.of();
         for (CheckpointState.Table table : state.getTables()) {
-            tables.defineTable(table.getSchema());
-            if (table.entry.nextRowId() == 0 && table.entry.epochs().equals(List.of(TableEpoch.INITIAL))) {
+            if (deferredTableIds.contains(table.entry.id())) {
                 continue;
             }
-            TableStore defined = Objects.requireNonNull(tables.openTable(table.entry.id()));
-            if (table.getSchema().version() > 1) {
-                tables.retainDefinitions(defined);
+            if (table.entry.nextRowId() == 0 && table.entry.epochs().equals(List.of(TableEpoch.INITIAL))) {
+                tables.defineTable(table.getSchema());
+            } else {
+                openTable(table.createCompleteEntry(), withIndex);
             }
-            restoreUnlessCorrupt(defined, () -> openObjects(defined, table, withIndex));
         }
-        applyDeletions();
+        DeletionObjectReader reader =
+                new DeletionObjectReader(context, tables, id -> !deferredTableIds.contains(id), manifest.horizon());
+        for (ObjectName name : manifest.deletionObjects()) {
+            readObject(name, reader::applyObject);
+        }
         if (!withIndex) {
+            manifest.listDeferredTableIds()
+                    .forEach(id -> context.snapshots().getCorruptions().put(id, TableCorruption.DEFERRED));
             return;
         }
         for (TableStore table : tables.getTables()) {
-            restoreUnlessCorrupt(table, () -> IndexLoader.indexUncoveredRows(context, table));
+            table.runUnlessCorrupt(() -> IndexLoader.indexUncoveredRows(context, table));
         }
+        for (Deferral deferral : manifest.deferrals()) {
+            restoreDeferral(deferral);
+        }
+        state.getTables().stream()
+                .filter(table -> deferredTableIds.contains(table.entry.id()))
+                .forEach(this::finishDeferredTable);
     }
 
-    private interface Step {
-        void runStep() throws IOException;
+    private TableStore openTable(Listing.Entry stored, boolean withIndex) throws IOException {
+        TableSchema schema = Objects.requireNonNull(stored.schema());
+        tables.defineTable(schema);
+        TableStore table = Objects.requireNonNull(tables.openTable(stored.id()));
+        if (schema.version() > 1) {
+            tables.retainDefinitions(table);
+        }
+        table.runUnlessCorrupt(() -> openObjects(table, stored, withIndex));
+        return table;
     }
 
-    private static void restoreUnlessCorrupt(TableStore table, Step step) throws IOException {
+    /** Restores the earlier state of the tables, and replays the changes of those that are readable. */
+    private void restoreDeferral(Deferral deferral) throws IOException {
+        Map<Integer, TableStore> tablesById = new HashMap<>();
+        for (Listing.Entry stored : deferral.tables()) {
+            tablesById.put(stored.id(), openTable(stored, true));
+        }
+        IntPredicate isReadable = id -> tablesById.containsKey(id) && !isRepairable(id);
         try {
-            step.runStep();
+            DeletionObjectReader reader = new DeletionObjectReader(context, tables, isReadable, manifest.horizon());
+            readWhileReadable(deferral.deletionObjects(), tablesById.keySet(), reader::applyObject);
+            for (TableStore table : tablesById.values()) {
+                table.runUnlessCorrupt(() -> IndexLoader.indexUncoveredRows(context, table));
+            }
+            InlineReplay replay = new InlineReplay(context, tables);
+            readWhileReadable(
+                    deferral.changeObjects(),
+                    tablesById.keySet(),
+                    input -> new ChangeObjectReader(input)
+                            .readRecords(id -> isReadable.test(id) ? tables.findSchema(id) : null, replay));
         } catch (UnreadableFileException e) {
-            table.markUnreadableOrThrow(e);
+            tablesById.values().stream()
+                    .filter(table -> isReadable.test(table.getId()))
+                    .forEach(table -> table.markUnreadableOrThrow(e));
+        } catch (UncheckedIOException e) {
+            throw Objects.requireNonNull(e.getCause());
         }
     }
 
-    private void openObjects(TableStore table, CheckpointState.Table stored, boolean withIndex) throws IOException {
-        table.getTimeline().setNextRowId(stored.entry.nextRowId());
-        table.setEpochs(stored.entry.epochs());
+    private void readWhileReadable(List<ObjectName> names, Set<Integer> tableIds, PayloadConsumer consumer)
+            throws IOException {
+        for (int index = 0; index < names.size() && !tableIds.stream().allMatch(this::isRepairable); index++) {
+            Manifest.openRequired(context.objects(), state.getName(), names.get(index), name -> {
+                readObject(name, consumer);
+                return name;
+            });
+        }
+    }
+
+    private void finishDeferredTable(CheckpointState.Table listed) {
+        tables.defineTable(listed.getSchema());
+        TableStore table = Objects.requireNonNull(tables.findTable(listed.entry.id()));
+        if (isRepairable(table.getId())) {
+            table.getTimeline().setNextRowId(listed.entry.nextRowId());
+            table.skipRows(0, listed.entry.epochs().getLast().loading());
+        } else if (table.getNextRowId() != listed.entry.nextRowId()) {
+            throw new IllegalStateException(
+                    "the deferred changes of tableId=%d end at rowId=%d, but %s has nextRowId=%d"
+                            .formatted(table.getId(), table.getNextRowId(), state.getName(), listed.entry.nextRowId()));
+        }
+    }
+
+    private boolean isRepairable(int tableId) {
+        TableCorruption corruption = context.snapshots().getCorruptions().get(tableId);
+        return corruption != null && corruption.isRepairable();
+    }
+
+    /**
+     * Returns the state that the checkpoint has of the unreadable tables. It first adds those of {@code knownCorruptions}, whose
+     * damage replay would find only after it had applied some of their changes.
+     */
+    List<Deferral> deferUnreadableTables(Map<Integer, TableCorruption> knownCorruptions) {
+        knownCorruptions.forEach((tableId, corruption) -> {
+            TableStore table = tables.findTable(tableId);
+            if (table != null
+                    && !table.getCurrentEpoch().isUnreadable()
+                    && corruption.isRepairable()
+                    && state.getReferencedNames().contains(corruption.object())) {
+                table.markUnreadable(corruption);
+            }
+        });
+        Set<Integer> deferredTableIds = manifest.listDeferredTableIds();
+        if (deferredTableIds.stream().anyMatch(this::isRepairable)) {
+            // The next restore replays the same changes.
+            tables.restoreCounters(manifest.anomalyCount(), manifest.lastCommitTimestamp());
+        }
+        List<Deferral> deferrals = new ArrayList<>(manifest.deferrals());
+        deferrals.add(new Deferral(
+                state.getTables().stream()
+                        .filter(table -> isRepairable(table.entry.id()) && !deferredTableIds.contains(table.entry.id()))
+                        .map(CheckpointState.Table::createCompleteEntry)
+                        .toList(),
+                manifest.deletionObjects(),
+                List.of()));
+        return Deferral.selectTables(deferrals, this::isRepairable);
+    }
+
+    private void openObjects(TableStore table, Listing.Entry stored, boolean withIndex) throws IOException {
+        table.getTimeline().setNextRowId(stored.nextRowId());
+        table.setEpochs(stored.epochs());
         if (table.getCurrentEpoch().isUnreadable()) {
-            table.markUnreadable(TableCorruption.createDiscarded(context.objects(), stored.entry.corruptObject()));
+            table.markUnreadable(TableCorruption.createDiscarded(context.objects(), stored.corruptObject()));
             return;
         }
         List<RowGroup> groups = new ArrayList<>();
         try {
-            context.objects()
-                    .openObjects(List.copyOf(stored.filesByFirstRowId.values()), this::openRowGroup, groups::add);
+            context.objects().openObjects(stored.files(), this::openRowGroup, groups::add);
         } finally {
             // After a failure, closing the store closes them.
             table.replaceGroups(List.of(), groups);
         }
         if (withIndex) {
-            context.objects().openObjects(List.copyOf(stored.runs), this::openRun, run -> run.ifPresent(table::addRun));
+            context.objects().openObjects(stored.runs(), this::openRun, run -> run.ifPresent(table::addRun));
         }
     }
 
@@ -116,18 +219,19 @@ final class CheckpointRestorer {
         return Manifest.openRequired(context.objects(), state.getName(), object.name(), opener);
     }
 
-    private void applyDeletions() throws IOException {
-        DeletionObjectReader reader = new DeletionObjectReader(context, tables, manifest.horizon());
-        for (ObjectName name : manifest.deletionObjects()) {
-            var opened = context.objects()
-                    .openObject(
-                            name,
-                            Caching.IMMEDIATE,
-                            (file, pool) -> Map.entry(file, ObjectEnvelope.openPayload(file, pool)));
-            try (var _ = opened.getKey();
-                    SequentialReader payload = new SequentialReader(opened.getValue())) {
-                reader.applyObject(payload);
-            }
+    private interface PayloadConsumer {
+        void acceptPayload(VarintReader payload) throws IOException;
+    }
+
+    private void readObject(ObjectName name, PayloadConsumer consumer) throws IOException {
+        var opened = context.objects()
+                .openObject(
+                        name,
+                        Caching.IMMEDIATE,
+                        (file, pool) -> Map.entry(file, ObjectEnvelope.openPayload(file, pool)));
+        try (var _ = opened.getKey();
+                SequentialReader payload = new SequentialReader(opened.getValue())) {
+            consumer.acceptPayload(new VarintReader(payload));
         }
     }
 }

@@ -67,6 +67,18 @@ final class CheckpointState {
         TableSchema getSchema() {
             return Objects.requireNonNull(schema);
         }
+
+        Listing.Entry createCompleteEntry() {
+            return new Listing.Entry(
+                    entry.id(),
+                    schema,
+                    entry.nextRowId(),
+                    entry.epochs(),
+                    List.copyOf(filesByFirstRowId.values()),
+                    List.copyOf(runs),
+                    List.of(),
+                    entry.corruptObject());
+        }
     }
 
     private static final class Pack {
@@ -84,7 +96,10 @@ final class CheckpointState {
             throws IOException {
         Manifest manifest = Manifest.readManifest(objects, name);
         List<ObjectName> names = manifest.listingObjects();
-        int knownCount = earlier == null || earlier.manifest.listingObjects().isEmpty()
+        // Other tables can still have files in a pack that a deferral no longer references.
+        int knownCount = earlier == null
+                        || earlier.manifest.listingObjects().isEmpty()
+                        || !manifest.listDeferredNames().containsAll(earlier.manifest.listDeferredNames())
                 ? 0
                 : names.lastIndexOf(earlier.manifest.listingObjects().getLast()) + 1;
         boolean isNew = earlier == null || knownCount == 0;
@@ -149,6 +164,7 @@ final class CheckpointState {
         Set<ObjectName> previousNames = metadataNames;
         metadataNames = new HashSet<>(manifest.deletionObjects());
         metadataNames.addAll(manifest.listingObjects());
+        metadataNames.addAll(manifest.listDeferredNames());
         referencedNames.addAll(metadataNames);
         previousNames.stream().filter(Predicate.not(metadataNames::contains)).forEach(referencedNames::remove);
     }

@@ -35,6 +35,7 @@ final class CheckpointTask implements Task {
     private final List<TableSchema> emptyTables;
     private final List<FileWriteTask> flushes;
     private final CheckpointChain chain;
+    private final DeferredChanges.Cut deferredCut;
     private @Nullable ObjectName name;
     private int installedCount;
     private boolean areSnapshotsClosed;
@@ -46,7 +47,9 @@ final class CheckpointTask implements Task {
             UploadTerm term,
             CheckpointChain chain,
             Map<Integer, List<RangeObject>> movedFilesByTableId,
+            DeferredChanges.Cut deferredCut,
             byte[] logPosition) {
+        this.deferredCut = deferredCut;
         this.chain = chain;
         this.logPosition = logPosition;
         SourceContext source = context.source();
@@ -81,6 +84,7 @@ final class CheckpointTask implements Task {
 
     @Override
     public void prepare() throws IOException {
+        List<Deferral> deferrals = deferredCut.uploadChanges(term);
         PackWriter.prepareFlushes(objects, term, flushes);
         chain.appendCut(cuts, emptyTables, horizon, watermark, lastCommitTimestamp);
         closeSnapshots();
@@ -94,8 +98,9 @@ final class CheckpointTask implements Task {
                 chain.getDeletionNames(),
                 chain.getListingNames(),
                 droppedTableIds,
-                List.of());
-        name = objects.uploadJson(manifest, term, ObjectName.Kind.CHECKPOINT);
+                List.of(),
+                deferrals);
+        name = objects.uploadJson(manifest, manifest.chooseFormatVersion(), term, ObjectName.Kind.CHECKPOINT);
         // The first file has missed the deletions of all later uploads, which would make the install take milliseconds.
         flushes.forEach(FileWriteTask::copyNewDeletions);
     }
@@ -135,6 +140,7 @@ final class CheckpointTask implements Task {
     @Override
     public void release() {
         flushes.subList(installedCount, flushes.size()).forEach(Task::release);
+        deferredCut.releaseObjects();
         closeSnapshots();
     }
 }

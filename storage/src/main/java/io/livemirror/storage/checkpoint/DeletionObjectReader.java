@@ -1,6 +1,5 @@
 package io.livemirror.storage.checkpoint;
 
-import io.livemirror.core.file.SequentialReader;
 import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.maintenance.HistorySpillTask;
 import io.livemirror.storage.memory.PairArray;
@@ -10,6 +9,7 @@ import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,25 +22,25 @@ final class DeletionObjectReader {
 
     private final SourceContext context;
     private final SourceTables tables;
+    private final IntPredicate tableIdFilter;
     private final long horizon;
     /** The (timestamp, row id) entries of a section. Its groups each have their own order, so they are sorted together. */
     private final PairArray pendingDeletions = new PairArray(64);
 
-    private @Nullable SequentialReader payload;
-    private long position;
+    private @Nullable VarintReader payload;
     private long unspilledEntryCount;
 
-    DeletionObjectReader(SourceContext context, SourceTables tables, long horizon) {
+    DeletionObjectReader(SourceContext context, SourceTables tables, IntPredicate tableIdFilter, long horizon) {
+        this.tableIdFilter = tableIdFilter;
         this.context = context;
         this.tables = tables;
         this.horizon = horizon;
     }
 
-    void applyObject(SequentialReader objectPayload) throws IOException {
+    void applyObject(VarintReader objectPayload) throws IOException {
         payload = objectPayload;
-        position = 0;
         for (long tableId = readVarint() - 1; tableId >= 0; tableId = readVarint() - 1) {
-            TableStore table = tables.findTable((int) tableId);
+            TableStore table = tableIdFilter.test((int) tableId) ? tables.findTable((int) tableId) : null;
             applyInsertions(table == null ? new InsertionTimeline() : table.getTimeline());
             for (long firstRowId = readVarint() - 1; firstRowId >= 0; firstRowId = readVarint() - 1) {
                 readGroup(table, firstRowId);
@@ -104,13 +104,6 @@ final class DeletionObjectReader {
     }
 
     private long readVarint() {
-        long value = 0;
-        for (int shift = 0; ; shift += 7) {
-            byte next = (byte) Objects.requireNonNull(payload).readLong(position++);
-            value |= (next & 0x7FL) << shift;
-            if (next >= 0) {
-                return value;
-            }
-        }
+        return Objects.requireNonNull(payload).readVarint();
     }
 }

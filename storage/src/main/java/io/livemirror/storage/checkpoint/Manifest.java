@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The root object of a checkpoint: one cut of all tables of a source. Its files hold every row that is not deleted at
@@ -17,6 +19,7 @@ import java.util.Objects;
  * @param firstRetainedNumber objects of this term from this number on were unfinished at the cut, or came after it
  * @param deletionObjects oldest first
  * @param listingObjects the {@link Listing}s that add up to the tables, oldest first
+ * @param deferrals the tables that the listings call unreadable, but whose rows have not been discarded
  * @param tables is what version 1 has instead of {@code listingObjects}
  */
 record Manifest(
@@ -28,8 +31,10 @@ record Manifest(
         List<ObjectName> deletionObjects,
         List<ObjectName> listingObjects,
         List<Integer> droppedTableIds,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Listing.Entry> tables) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Listing.Entry> tables,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Deferral> deferrals) {
     Manifest {
+        deferrals = Objects.requireNonNullElse(deferrals, List.of());
         listingObjects = Objects.requireNonNullElse(listingObjects, List.of());
         tables = Objects.requireNonNullElse(tables, List.of());
     }
@@ -48,6 +53,21 @@ record Manifest(
             objects.readObject(manifestName);
             throw UnreadableFileException.createMissing(objects.formatKey(name));
         }
+    }
+
+    int chooseFormatVersion() {
+        return deferrals.isEmpty() ? ObjectEnvelope.BASE_VERSION : ObjectEnvelope.DEFERRAL_VERSION;
+    }
+
+    Set<Integer> listDeferredTableIds() {
+        return deferrals.stream()
+                .flatMap(deferral -> deferral.tables().stream())
+                .map(Listing.Entry::id)
+                .collect(Collectors.toSet());
+    }
+
+    Set<ObjectName> listDeferredNames() {
+        return deferrals.stream().flatMap(Deferral::streamReferencedNames).collect(Collectors.toSet());
     }
 
     boolean containsSnapshot(long timestamp) {

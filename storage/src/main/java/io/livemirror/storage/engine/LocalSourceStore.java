@@ -13,7 +13,7 @@ import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.checkpoint.CheckpointCoordinator;
-import io.livemirror.storage.index.KeyCoder;
+import io.livemirror.storage.checkpoint.DeferredChanges;
 import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.maintenance.IndexLoader;
 import io.livemirror.storage.maintenance.JobRunner;
@@ -32,11 +32,12 @@ import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the tables, the maintenance and the checkpoints of one source. */
@@ -49,6 +50,10 @@ final class LocalSourceStore implements SourceStore {
     private final SourceTables tables;
     private final UploaderRole role;
     private final DamageMonitor damage;
+    private final DeferredChanges deferredChanges;
+    /** Passes corruptions by table id to the source's next store. */
+    private final Consumer<Map<Integer, TableCorruption>> corruptionRecorder;
+
     private final JobRunner jobs;
     private final MaintenanceScheduler scheduler;
     private final CheckpointCoordinator checkpoints;
@@ -61,22 +66,26 @@ final class LocalSourceStore implements SourceStore {
             StoreListener listener,
             Executor background,
             Semaphore rewritePermits,
-            DiskActivity diskActivity) {
+            DiskActivity diskActivity,
+            Consumer<Map<Integer, TableCorruption>> corruptionRecorder) {
+        this.corruptionRecorder = corruptionRecorder;
         this.context = context;
         this.listener = listener;
-        tables = new SourceTables(context);
-        role = new UploaderRole(context.snapshots());
+        deferredChanges = new DeferredChanges(context);
+        tables = new SourceTables(context, deferredChanges);
+        role = new UploaderRole(context.snapshots(), deferredChanges::coversUnreadableTables);
         this.diskActivity = diskActivity;
         prefetcher = new BatchPrefetcher(context, tables);
         jobs = new JobRunner(context, background, listener::onWorkAvailable, role);
         MaintenanceContext maintenance = new MaintenanceContext(context, jobs, role, rewritePermits);
         scheduler = new MaintenanceScheduler(maintenance, tables);
-        checkpoints = new CheckpointCoordinator(maintenance, tables, scheduler, listener);
+        checkpoints = new CheckpointCoordinator(maintenance, tables, scheduler, deferredChanges, listener);
         damage = new DamageMonitor(context, tables, checkpoints);
     }
 
-    void restoreCheckpoint(String checkpointName, boolean withIndex) throws IOException {
-        IoClass.MAINTENANCE.runAction(() -> checkpoints.restoreCheckpoint(checkpointName, withIndex));
+    void restoreCheckpoint(String checkpointName, boolean withIndex, Map<Integer, TableCorruption> knownCorruptions)
+            throws IOException {
+        IoClass.MAINTENANCE.runAction(() -> checkpoints.restoreCheckpoint(checkpointName, withIndex, knownCorruptions));
     }
 
     SourceTables getTables() {
@@ -85,22 +94,7 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public void defineTable(TableSchema schema) {
-        TableStore table = tables.findTable(schema.id());
-        KeyCoder previousCoder = table == null ? null : table.getVersion().keyCoder();
-        tables.defineTable(schema);
-        if (table != null && !table.getVersion().keyCoder().hasSameFormat(Objects.requireNonNull(previousCoder))) {
-            rebuildIndex(table);
-        }
-    }
-
-    private void rebuildIndex(TableStore table) {
-        try {
-            IndexLoader.indexUncoveredRows(context, table);
-        } catch (UnreadableFileException e) {
-            table.markUnreadableOrThrow(e);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot rebuild the index of tableId=" + table.getId(), e);
-        }
+        IndexLoader.defineTable(context, tables, schema);
     }
 
     @Override
@@ -210,10 +204,27 @@ final class LocalSourceStore implements SourceStore {
             role.requestCheckpoint();
         }
         damage.checkDamage();
+        checkDeferral();
         context.budget().balancePools();
         role.announceUploads(listener);
         checkpoints.startJobs();
         return scheduler.doStep(checkpoints.isCheckpointWaiting());
+    }
+
+    /** Changes are recorded from a checkpoint's cut, so a table that replay has found unreadable needs another restore. */
+    private void checkDeferral() {
+        if (deferredChanges.updateDueState()
+                && role.getTermNumber() != 0
+                && !deferredChanges.coversUnreadableTables()) {
+            corruptionRecorder.accept(Map.copyOf(context.snapshots().getCorruptions()));
+            throw new UncheckedIOException(
+                    new IOException(damage.findError() + "; a restore defers the changes of its table"));
+        }
+    }
+
+    @Override
+    public void enableDeferral() {
+        deferredChanges.enableDeferral();
     }
 
     /**
@@ -341,6 +352,7 @@ final class LocalSourceStore implements SourceStore {
     @Override
     public void close() {
         tables.closeTables();
+        deferredChanges.discardRecording();
         scheduler.close();
         jobs.close();
     }

@@ -24,9 +24,12 @@ import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.object.SpillDirectory;
 import io.livemirror.storage.prefetch.DiskActivity;
 import io.livemirror.storage.snapshot.SnapshotRegistry;
+import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.table.SourceContext;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,9 @@ public final class LocalStorageEngine implements StorageEngine {
     private final MemoryBudget budget;
     private final SpillDirectory spillDirectory;
     private final ObjectReferences references = new ObjectReferences();
+
+    /** By source id and table id, what the source's next store must treat as unreadable from its start. */
+    private final Map<Integer, Map<Integer, TableCorruption>> knownCorruptions = new ConcurrentHashMap<>();
 
     private final Semaphore rewritePermits = new Semaphore(MAX_CONCURRENT_REWRITE_COUNT);
 
@@ -91,10 +97,17 @@ public final class LocalStorageEngine implements StorageEngine {
         SourceContext context =
                 new SourceContext(sourceId, configuration, clock, budget, objects, new SnapshotRegistry());
         DiskActivity diskActivity = new DiskActivity(disk);
-        LocalSourceStore store = new LocalSourceStore(context, listener, background, rewritePermits, diskActivity);
+        LocalSourceStore store = new LocalSourceStore(
+                context,
+                listener,
+                background,
+                rewritePermits,
+                diskActivity,
+                corruptions -> knownCorruptions.put(sourceId, corruptions));
         try {
             if (checkpointName != null) {
-                store.restoreCheckpoint(checkpointName, withIndex);
+                Map<Integer, TableCorruption> corruptions = withIndex ? knownCorruptions.remove(sourceId) : null;
+                store.restoreCheckpoint(checkpointName, withIndex, corruptions == null ? Map.of() : corruptions);
                 if (!budget.getBufferPool().mayPreloadIndex()) {
                     // Replay receives seconds of its backlog at once, before it could notice that the index is on the
                     // disk.

@@ -37,7 +37,8 @@ final class JobSlot {
             return;
         }
         isRunning = true;
-        if ((task instanceof FileAdoptionTask adoption && adoption.isPacked()) || (task instanceof RowGroupReplacement && context.jobs().hasBacklog())) {
+        if ((task instanceof FileAdoptionTask adoption && adoption.isPacked())
+                || (task instanceof RowGroupReplacement && context.jobs().hasBacklog())) {
             context.jobs().submitBatchedTask(task, this::finishJob);
         } else {
             context.jobs().submitTask(task, this::finishJob);

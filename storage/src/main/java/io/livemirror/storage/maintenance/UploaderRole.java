@@ -12,6 +12,7 @@ import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,11 @@ public final class UploaderRole {
 
     private final SnapshotRegistry snapshots;
 
-    public UploaderRole(SnapshotRegistry snapshots) {
+    /** Tells whether a checkpoint would keep the files and the changes of all unreadable tables. */
+    private final BooleanSupplier canDeferTables;
+
+    public UploaderRole(SnapshotRegistry snapshots, BooleanSupplier canDeferTables) {
+        this.canDeferTables = canDeferTables;
         this.snapshots = snapshots;
     }
 
@@ -48,10 +53,12 @@ public final class UploaderRole {
 
     /**
      * Returns the term to upload in. That is null on a follower, while the last checkpoint's objects are unknown, and while
-     * a table is unreadable: a checkpoint would then contain less than the previous one and the log.
+     * a table is unreadable and not deferred: a checkpoint would then contain less than the previous one and the log.
      */
     public @Nullable UploadTerm findActiveTerm() {
-        return committedNames == null || snapshots.hasRepairableTable() ? null : term;
+        return committedNames == null || (snapshots.hasRepairableTable() && !canDeferTables.getAsBoolean())
+                ? null
+                : term;
     }
 
     /** Sets the objects of the last committed checkpoint, or null while its manifest is being read. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The name of a source's object, {@code TERM-NUMBER.KIND}. Names are never reused, and sort by when they were taken. */
 public record ObjectName(long uploadTerm, long number, Kind kind) implements Comparable<ObjectName> {
     private static final Pattern PATTERN =
-            Pattern.compile("(\\d+)-(\\d+)\\.(flush|rewrite|pack|listing|index|deletions|checkpoint|position)");
+            Pattern.compile("(\\d+)-(\\d+)\\.(flush|rewrite|pack|listing|index|deletions|checkpoint|position|changes)");
     private static final Comparator<ObjectName> ORDER =
             Comparator.comparingLong(ObjectName::uploadTerm).thenComparingLong(ObjectName::number);
 
@@ -29,7 +29,9 @@ public record ObjectName(long uploadTerm, long number, Kind kind) implements Com
         /** The small data files of one checkpoint, one after another. */
         PACK,
         /** Changes to the tables, files and runs of a chain of checkpoints. */
-        LISTING
+        LISTING,
+        /** Changes of tables that the uploader could not read, and so could not apply. */
+        CHANGES
     }
 
     /** Returns the name that {@code text} spells, or null if it is not a name. */

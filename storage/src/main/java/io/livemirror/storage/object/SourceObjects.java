@@ -265,21 +265,37 @@ public final class SourceObjects {
     }
 
     private void uploadCopy(OpenObject object) throws IOException {
-        VerifiedCopy verified = object.verifiedCopy;
+        uploadVerifiedCopy(object.name, object, object.verifiedCopy);
+    }
+
+    /** Uploads a local file that has the content of an object, or returns null if that is not valid. */
+    public @Nullable ObjectName tryUploadLocalFile(ReadableFile file, UploadTerm term, ObjectName.Kind kind)
+            throws IOException {
+        ObjectName name = term.allocateName(kind);
+        try {
+            uploadVerifiedCopy(name, file, null);
+            return name;
+        } catch (UnreadableFileException _) {
+            return null;
+        }
+    }
+
+    private void uploadVerifiedCopy(ObjectName name, ReadableFile file, @Nullable VerifiedCopy verified)
+            throws IOException {
         try (ObjectOutput output = createOutput();
                 Arena arena = Arena.ofConfined()) {
             MemorySegment buffer = arena.allocate(COPY_BUFFER_BYTES);
-            for (long position = 0; position < object.getByteSize(); position += COPY_BUFFER_BYTES) {
-                MemorySegment chunk = buffer.asSlice(0, Math.min(COPY_BUFFER_BYTES, object.getByteSize() - position));
-                object.readBytes(position, chunk);
+            for (long position = 0; position < file.getByteSize(); position += COPY_BUFFER_BYTES) {
+                MemorySegment chunk = buffer.asSlice(0, Math.min(COPY_BUFFER_BYTES, file.getByteSize() - position));
+                file.readBytes(position, chunk);
                 if (verified != null) {
                     verified.copyVerifiedBytes(position, chunk);
                 }
                 output.writeSegment(chunk);
             }
             output.readContent(content -> {
-                ObjectVerifier.verifyObject(formatKey(object.name), content);
-                objectStore.put(formatKey(object.name), content);
+                ObjectVerifier.verifyObject(formatKey(name), content);
+                objectStore.put(formatKey(name), content);
             });
         }
     }

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param isRepairable is false once an operator has discarded the rows, so that {@code object} is not read again
  */
 public record TableCorruption(String description, @Nullable ObjectName object, boolean isRepairable) {
+    /** Of a table whose changes a checkpoint has deferred, for a reader of that checkpoint's snapshot. */
+    public static final TableCorruption DEFERRED = new TableCorruption(
+            "an object of the table was unreadable when this snapshot was stored; repeat the transaction", null, false);
+
     public static TableCorruption createDiscarded(SourceObjects objects, @Nullable ObjectName object) {
         String key = object == null ? "an object of the table" : objects.formatKey(object);
         return new TableCorruption(
@@ -18,10 +22,12 @@ public record TableCorruption(String description, @Nullable ObjectName object, b
 
     /** Returns the description with the operator's remedies. */
     String formatMessage() {
-        return description
-                + (isRepairable
-                        ? "; restore that object, or run \"livemirror admin discard-unreadable-rows\" and"
-                        : ";")
-                + " reload the table in that source";
+        return equals(DEFERRED)
+                ? description
+                : description
+                        + (isRepairable
+                                ? "; restore that object, or run \"livemirror admin discard-unreadable-rows\" and"
+                                : ";")
+                        + " reload the table in that source";
     }
 }

@@ -26,6 +26,7 @@ public final class SourceTables {
 
     private final SourceContext context;
     private final DefinitionRetention retention;
+    private final ChangeListener changeListener;
     private final Map<Integer, TableStore> tablesById = new ConcurrentHashMap<>();
     /** The tables that have had no change. A store takes kilobytes, and most sources write few of many tables. */
     private final Map<Integer, TableSchema> emptySchemasById = new ConcurrentHashMap<>();
@@ -42,7 +43,8 @@ public final class SourceTables {
     @SuppressWarnings("UnusedVariable") // See CacheLines.
     private long touchedBits;
 
-    public SourceTables(SourceContext context) {
+    public SourceTables(SourceContext context, ChangeListener changeListener) {
+        this.changeListener = changeListener;
         this.context = context;
         retention = new DefinitionRetention(context.clock());
     }
@@ -127,6 +129,7 @@ public final class SourceTables {
             emptySchemasById.put(schema.id(), SchemaInterner.internSchema(schema));
             return;
         }
+        changeListener.onDefinition(schema);
         if (losesStoredValues(table.getSchema(), schema)) {
             retainDefinitions(table);
         }
@@ -229,12 +232,17 @@ public final class SourceTables {
     }
 
     public BatchReplay continueBatch(ChangeBatch batch) {
-        long[] timestamps = batch.header().commitTimestamps();
-        TableStore[] batchTables = loadTables(batch.tables());
+        for (TableChanges changes : batch.tables()) {
+            changeListener.onChanges(changes, batch.header().commitTimestamps());
+        }
+        return startChanges(batch.tables(), batch.header().commitTimestamps());
+    }
+
+    public BatchReplay startChanges(List<TableChanges> changes, long[] timestamps) {
+        TableStore[] batchTables = loadTables(changes);
         Queue<ChangeReplayer.Progress> pending = new ArrayDeque<>(batchTables.length);
         for (int index = 0; index < batchTables.length; index++) {
-            pending.add(new ChangeReplayer.Progress(
-                    batchTables[index], batch.tables().get(index)));
+            pending.add(new ChangeReplayer.Progress(batchTables[index], changes.get(index)));
         }
         return () -> applyStep(pending, timestamps);
     }

@@ -20,6 +20,7 @@ import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.snapshot.TableEpoch;
 import io.livemirror.storage.snapshot.TableVersion;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -441,9 +442,23 @@ public final class TableStore {
         markUnreadable(new TableCorruption(error.getMessage(), name, true));
     }
 
+    /** An operation that reads the table's files. */
+    public interface FileOperation {
+        void runOperation() throws IOException;
+    }
+
+    /** Runs {@code operation}, and passes its error to {@link #markUnreadableOrThrow} if a file is unreadable. */
+    public void runUnlessCorrupt(FileOperation operation) throws IOException {
+        try {
+            operation.runOperation();
+        } catch (UnreadableFileException e) {
+            markUnreadableOrThrow(e);
+        }
+    }
+
     /**
-     * Stops serving and storing the table on this replica, so that the source's other tables can continue. Its rows stay
-     * in the last checkpoint and the log, because the replica uploads nothing while {@code corruption} is repairable.
+     * Stops serving and storing the table on this replica, so that the source's other tables can continue. While
+     * {@code corruption} is repairable, the replica writes only checkpoints that keep the table's files and its later changes.
      */
     public void markUnreadable(TableCorruption corruption) {
         context.snapshots().getCorruptions().put(id, corruption);
@@ -453,7 +468,7 @@ public final class TableStore {
     }
 
     /** Consumes the row ids of changes to a lost table, which keeps later ids equal on all replicas. */
-    void skipRows(int rowCount, boolean loading) {
+    public void skipRows(int rowCount, boolean loading) {
         timeline.setNextRowId(getNextRowId() + rowCount);
         setEpochs(List.of(TableEpoch.createUnreadable(getNextRowId(), loading)));
     }

@@ -220,7 +220,10 @@ final class SourceReplica {
     }
 
     private boolean cannotWriteCheckpoint() {
-        return replayError != null || (session != null && session.hasUnreadableTable());
+        return replayError != null
+                || (session != null
+                        && session.hasUnreadableTable()
+                        && !node.getCatalog().features().hasLevel2());
     }
 
     private void repairCorruption() {
@@ -229,6 +232,10 @@ final class SourceReplica {
             return;
         }
         nextRepairMicros = node.getClock().getMicros() + REPAIR_RETRY_MICROS;
+        SourceStore store = damaged.findStore();
+        if (store != null && node.getCatalog().features().hasLevel2()) {
+            store.enableDeferral();
+        }
         List<ObjectName> names = damaged.listDamagedObjects();
         LOGGER.error(
                 "Trying to repair objects={} of sourceId={}: {}",

@@ -120,6 +120,27 @@ class ObjectRecoveryTest {
     }
 
     @Test
+    void unreadableTableStopsNoSenderAtFeatureLevel2() throws IOException {
+        cluster.raiseFeatureLevel();
+        Map<String, byte[]> originals = corruptDataFiles();
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.nodes.forEach(SimulatedNode::start);
+        sender.generates = true;
+        scheduler.runFor(150 * Scheduler.SECOND);
+        SimulatedNode leader = cluster.findLeader(sender.sourceId);
+        leader.kill();
+        scheduler.runFor(30 * Scheduler.SECOND);
+        leader.start();
+        scheduler.runFor(150 * Scheduler.SECOND);
+        assertThat(sender.isSaving()).isTrue();
+        assertThat(listObjects(".changes")).isNotEmpty();
+
+        originals.forEach((key, content) -> cluster.objectStore.reliableStore.put(key, MemorySegment.ofArray(content)));
+
+        waitUntilRepaired(first, second);
+    }
+
+    @Test
     void replicaThatReadsZerosIsNotReadyAndDropsNothingAsTheOnlyLeader() throws IOException {
         first.objectStore.zeroedKeys = key -> key.matches(".*[.](flush|rewrite|pack)");
         first.kill();
