@@ -37,10 +37,12 @@ connection, and the sender repeats its items.
 ## Tests
 
 All nine cases of `DivergentCopiesTest` fail without digests. The random simulation has a fault that gives members different items.
+It found that prefetched batches were also identified by index and term, so that a replica could replay the copy that its log had replaced (2 of 1,400 seeds).
 `IngestCodecTest` flips every bit of a message. The script's `--without-checksums` leaves the members to find the difference.
 
 ## Cost
 
 A CRC-32C of each batch on the log thread and at each end of a connection, 8 bytes in most messages and for each entry on the heap. A
-difference costs an election. If two members differ and the third is down, the source waits for it. Without checksums, a damaged copy
+difference costs an election. If two members differ and the third is down, the source waits for it, and `admin recover` announces a loss. If the third has
+lost its disk, nothing shows which of the two copies was saved, and the longer log wins. Without checksums, a damaged copy
 that reaches a majority first, as by relays, is the one that all replicas keep.

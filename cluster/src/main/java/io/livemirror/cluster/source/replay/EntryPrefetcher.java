@@ -48,11 +48,14 @@ final class EntryPrefetcher {
     private final Queue<Task> tasks = new ArrayDeque<>();
     private long requestedIndex;
 
-    /** The decoded body of the entry with {@code index} and {@code term}, and what was found for it. */
-    record Result(long index, long term, ChangeBatch batch, Prefetch prefetch) {}
+    /** The decoded body of the entry with {@code index}, {@code term} and {@code digest}, and what was found for it. */
+    record Result(long index, long term, long digest, ChangeBatch batch, Prefetch prefetch) {}
 
     private record Request(
-            long index, LogEntry entry, @Nullable ChangeBatch decoded) {}
+            long index,
+            long digest,
+            LogEntry entry,
+            @Nullable ChangeBatch decoded) {}
 
     /** The prefetch of the entries after {@code previousIndex}. It has results once it has ended. */
     private static final class Task {
@@ -92,11 +95,11 @@ final class EntryPrefetcher {
 
     /** Returns the result for a saved entry, if there is one, and discards those of earlier entries. */
     @Nullable
-    Result takeResult(long index, long term) {
+    Result takeResult(long index) {
         Result taken = null;
         while (!results.isEmpty() && results.element().index() <= index) {
             Result next = results.remove();
-            taken = next.index() == index && next.term() == term ? next : taken;
+            taken = next.index() == index && log.contains(index, next.term(), next.digest()) ? next : taken;
         }
         return taken;
     }
@@ -117,7 +120,8 @@ final class EntryPrefetcher {
                     && SourceEntryCodec.decode(entry.header()) instanceof SourceEntry.Changes
                     && entry.body().length > 0
                     && LargeBatchMemory.computeRequiredBytes(entry.body()) == 0) {
-                requests.add(new Request(requestedIndex, entry, tail.takeDecoded(requestedIndex)));
+                requests.add(new Request(
+                        requestedIndex, log.getDigest(requestedIndex), entry, tail.takeDecoded(requestedIndex)));
             }
         }
         if (!requests.isEmpty()) {
@@ -152,7 +156,11 @@ final class EntryPrefetcher {
             for (int offset = 0; offset < requests.size(); offset++) {
                 Request request = requests.get(offset);
                 taskResults.add(new Result(
-                        request.index(), request.entry().term(), batches.get(offset), prefetches.get(offset)));
+                        request.index(),
+                        request.entry().term(),
+                        request.digest(),
+                        batches.get(offset),
+                        prefetches.get(offset)));
             }
             return taskResults;
         } catch (RuntimeException e) {

@@ -334,7 +334,7 @@ public final class ReplaySession {
     }
 
     private Replayer.Item createItem(SourceEntry entry, LogEntry logEntry) {
-        EntryPrefetcher.Result prefetched = prefetcher.takeResult(submittedIndex, logEntry.term());
+        EntryPrefetcher.Result prefetched = prefetcher.takeResult(submittedIndex);
         ChangeBatch decoded = prefetched != null ? prefetched.batch() : tail.takeDecoded(submittedIndex);
         return new Replayer.Item(
                 submittedIndex,

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * Injects random faults, any number at a time. The one limit is the one that the design assumes: a disk loses synced
- * data only after the group has recovered from the previous such loss, and never as a source's only copy.
+ * data only after the group has recovered from the previous such loss, and never as a source's only copy. Nor does
+ * it while members may hold different copies of a batch, because the other two could not tell which was saved.
  */
 final class FaultInjector {
     private final SimulatedCluster cluster;
@@ -22,6 +23,7 @@ final class FaultInjector {
     private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
     private final List<Consumer<SimulatedNode>> faults = new ArrayList<>();
     private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
+    private final Map<Integer, Long> divergentTermsBySourceId = new HashMap<>();
     private boolean diskLossAllowed;
     private boolean stopped;
     private boolean isProlonging;
@@ -189,7 +191,9 @@ final class FaultInjector {
 
     /** Restarts a node with an old, an empty or a corrupt disk. */
     private void loseDiskData(SimulatedNode node) {
-        if (!diskLossAllowed) {
+        if (!diskLossAllowed
+                || divergentTermsBySourceId.entrySet().stream()
+                        .anyMatch(entry -> cluster.logChecker.getCommittedTerm(entry.getKey()) <= entry.getValue())) {
             return;
         }
         diskLossAllowed = false;
@@ -287,6 +291,7 @@ final class FaultInjector {
             if (!cluster.logChecker.hasDigests(sender.sourceId, item.epochId()) || !scheduler.drawChance(probability)) {
                 return item;
             }
+            divergentTermsBySourceId.merge(sender.sourceId, client.opened.term(), Math::max);
             byte[] bytes = item.bytes().clone();
             if (item.kind() == Item.BATCH && BatchPart.findPart(bytes) == null) {
                 bytes[bytes.length - 1] = (byte) (1 + scheduler.random.nextInt(2));

@@ -27,6 +27,7 @@ final class LogChecker {
         final Map<RaftGroup, Long> checkedIndexes = new HashMap<>();
         final Map<RaftGroup, Long> commitIndexesAtStart = new HashMap<>();
         long commitIndex;
+        long term;
         long digest;
         long uploadTerm;
         SourceState state = SourceState.INITIAL;
@@ -56,6 +57,10 @@ final class LogChecker {
         return record != null
                 && record.digest != 0
                 && record.state.epoch().open().epochId() == epochId;
+    }
+
+    long getCommittedTerm(int sourceId) {
+        return records.get(sourceId).term;
     }
 
     int countLeaderships() {
@@ -107,6 +112,7 @@ final class LogChecker {
                     () -> "nodeId=%d groupId=%d index=%d".formatted(nodeId, group.getGroupId(), entryIndex));
             if (index > record.commitIndex) {
                 record.commitIndex = index;
+                record.term = log.getEntryTerm(index);
                 record.digest = log.getDigest(index);
                 checkCheckpoint(SourceEntryCodec.findEntry(log, index), record);
             }

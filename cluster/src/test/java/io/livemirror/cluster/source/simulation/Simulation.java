@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.simulation;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** One random run: a phase with faults, then a phase in which the cluster must converge. */
 public final class Simulation {
@@ -45,7 +46,13 @@ public final class Simulation {
         return runSeed(seed, Boolean.getBoolean("simulation.logPressure"));
     }
 
+    /** Uses a new thread, because a thread's scratch arrays of replay would keep earlier clusters on the heap. */
     static Summary runSeed(long seed, boolean hasLogPressure) {
+        return CompletableFuture.supplyAsync(() -> simulateCluster(seed, hasLogPressure), Thread.ofPlatform()::start)
+                .join();
+    }
+
+    private static Summary simulateCluster(long seed, boolean hasLogPressure) {
         try (SimulatedCluster cluster =
                 new SimulatedCluster(seed, NODE_COUNTS.get((int) (seed % NODE_COUNTS.size())))) {
             Scheduler scheduler = cluster.scheduler;
