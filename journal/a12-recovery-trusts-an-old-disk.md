@@ -20,10 +20,15 @@ ingest whenever the store is down.
 A node also takes a new disk id if its log files were created after their last modification, as `rsync --archive` and `tar` leave
 them (`DataDirectoryTest`). It then counts as a replaced disk, also beside a member that kept running.
 
-**What remains.** One member kept running but was cut off, a second is absent, and the third has restarted on an old disk that its
-files do not reveal, such as a block-level snapshot, all since the last checkpoint. The command then proceeds, and its message names the node whose disk it trusts.
+**A block-level copy.** Its files reveal nothing (`recover_trusts_a_restored_log.py --in-place`), so a member that kept running but was cut off made the
+command trust it. That member now counts as a witness only if another voter's port refused a connection within 1 s of its last contact with
+the group, and the chosen log reaches every commit index that it has heard of. A voter whose process has ended counts again only with the witness's
+help, so nothing was saved since. A time stamp on the disk would not do: a snapshot at the moment of a partition equals a crash at that moment.
 
-**Test.** `RecoveryEvidenceTest.restartedMembersDoNotProveThatAStoppedOneHasNothingMore`. Two tests of the longest log ran the
+**What remains.** The evidence is a refused connection, which a firewall that rejects the peer port can also cause. And the witness can lack the last
+milliseconds before the process ended. So whenever a restarted member is involved, the message still says that nothing is lost only if its disk is current.
+
+**Test.** `RecoveryEvidenceTest.restartedMembersDoNotProveThatAStoppedOneHasNothingMore` and `memberThatWasCutOffDoesNotProveThatARestartedOneHasItsDisk`. Two tests of the longest log ran the
 command in exactly this state without `--lost-nodes`. They now expect the refusal first, and still tolerate no loss.
 
-**Cost.** After a full stop with one lost node, the command needs `--lost-nodes`.
+**Cost.** After a full stop with one lost node, or if a second node went silent too, the command needs `--lost-nodes`.

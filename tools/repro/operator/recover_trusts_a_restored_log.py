@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Like recover_trusts_an_old_disk.py, but node 3 keeps running while it is cut off, so not every reachable member has restarted.
 
---control keeps the current log of node 2.
+--control keeps the current log of node 2. --in-place overwrites the files, so that nothing reveals the copy, as with a block-level one.
 """
 
 import shutil
+import sys
 import time
 
 from procedures import IS_CONTROL, get_http_address, run_command
@@ -27,7 +28,9 @@ def main() -> tuple[bool, str]:
         source.insert_rows(300, 100)
         source.ingest.kill()
         cluster.kill_nodes(1, 2)
-        if not IS_CONTROL:
+        if "--in-place" in sys.argv and not IS_CONTROL:
+            shutil.copytree(cluster.directory / "snapshot", log_directory, copy_function=shutil.copyfile, dirs_exist_ok=True)
+        elif not IS_CONTROL:
             shutil.rmtree(log_directory)
             shutil.copytree(cluster.directory / "snapshot", log_directory)
         cluster.blocked_links -= {(2, 3), (3, 2)}

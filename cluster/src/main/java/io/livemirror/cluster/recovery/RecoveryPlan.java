@@ -167,6 +167,9 @@ record RecoveryPlan(
                         listMemberIds().stream().map(this::describeMember).collect(Collectors.joining(", ")),
                         mayLoseTransactions()
                                 ? "Any saved transaction after that is lost: " + describeRemedy(sequence)
+                                        + (hasDivergentLogs()
+                                                ? " Its sender gave the nodes different bytes for one batch, and this log may not have the saved version, so load its tables again."
+                                                : "")
                                         + (losesFinish()
                                                 ? " The source is no longer finished; run ALTER SOURCE ... FINISH afterwards."
                                                 : "")
@@ -202,8 +205,8 @@ record RecoveryPlan(
     }
 
     /**
-     * A saved transaction is on two members, unless the group had one voter. If no reachable voter has been confirmed since
-     * its start, nothing shows that their disks are current, and an absent member can have the only copy.
+     * A saved transaction is on two members, unless the group had one voter. A member that has restarted may have an old
+     * disk, so without a witness an absent member can have the only copy.
      */
     private boolean mayLoseTransactions() {
         MemberReport longest = findLongestLog(reports);
@@ -216,7 +219,26 @@ record RecoveryPlan(
                 // This log is an incomplete copy after an earlier recovery, so it does not show the current voters.
                 || GroupRecovery.computeEpoch(longest.lastTerm()) < longest.epoch()
                 || unknownCount >= Math.min(2, longest.voterIds().size())
-                || (unknownCount > 0 && reports.stream().noneMatch(this::hasFollowedGroup));
+                || hasDivergentLogs()
+                || (unknownCount > 0 && !hasWitness(longest));
+    }
+
+    /** Returns whether the members that kept running show that the others have saved nothing beyond {@code longest}. */
+    private boolean hasWitness(MemberReport longest) {
+        List<MemberReport.RaftState> states = reports.stream()
+                .filter(this::hasFollowedGroup)
+                .map(report -> Objects.requireNonNull(report.raftState()))
+                .toList();
+        boolean isInEveryMajority = 2 * states.size() >= longest.voterIds().size();
+        return isInEveryMajority
+                || states.stream()
+                        .anyMatch(state ->
+                                !state.mayHaveBeenCutOff() && state.reportedCommitIndex() <= longest.lastIndex());
+    }
+
+    private boolean hasDivergentLogs() {
+        return checkpoint == null
+                && reports.stream().map(MemberReport::raftState).anyMatch(state -> state != null && state.divergent());
     }
 
     /** A member outside the placement may have missed an earlier recovery, after which one voter saved alone. */

@@ -68,7 +68,7 @@ class RecoveryPlanTest {
                 false,
                 false,
                 false,
-                new MemberReport.RaftState(1, true, 0));
+                new MemberReport.RaftState(1, true, 0, true, 0, false));
         return new RecoveryPlan(source, List.of(report), Set.of(2), null);
     }
 }

@@ -52,6 +52,10 @@ final class Elections {
         }
     }
 
+    boolean hasFoundDivergence() {
+        return hasFoundDivergence && !group.isLeader();
+    }
+
     boolean hasMissedHeartbeats() {
         return node.getNowNanos() - leaderContactNanos > 2 * node.getOptions().getHeartbeatNanos();
     }

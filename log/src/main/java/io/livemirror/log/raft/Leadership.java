@@ -160,6 +160,9 @@ final class Leadership {
         follower.contactNanos = node.getNowNanos();
         follower.responsive = true;
         follower.flags = result.flags();
+        if (follower.hasFlag(MemberFlags.CONFIRMED)) {
+            group.getQuorumContact().recordMessage(follower.contactNanos);
+        }
         if (result.accepted()) {
             // In a delegated log, a follower can be ahead.
             long index = Math.min(result.index(), log.getLastIndex());

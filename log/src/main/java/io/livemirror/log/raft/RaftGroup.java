@@ -31,6 +31,7 @@ public final class RaftGroup {
     private final WriterContact writerContact;
     private final SendWindows sendWindows;
     private final List<Runnable> deferredSends = new ArrayList<>();
+    private QuorumContact quorumContact = new QuorumContact();
     private TargetMembership target;
     private Runnable listener = () -> {};
     private BooleanSupplier electionGuard = () -> true;
@@ -425,6 +426,16 @@ public final class RaftGroup {
         }
     }
 
+    void onRefused(int nodeId) {
+        if (log.getVoterIds().contains(nodeId)) {
+            quorumContact.recordRefusal(node.getNowNanos());
+        }
+    }
+
+    QuorumContact getQuorumContact() {
+        return quorumContact;
+    }
+
     /** Runs once per heartbeat interval. */
     void tick() {
         markChanged();
@@ -656,6 +667,8 @@ public final class RaftGroup {
         }
         leaderKnown = true;
         elections.onLeaderContact();
+        quorumContact.recordMessage(node.getNowNanos());
+        quorumContact.recordCommitIndex(append.commitIndex());
         if (!followerRole.onAppend(append)) {
             return;
         }
@@ -671,7 +684,8 @@ public final class RaftGroup {
         // Only a confirmed member knows that its leader is not obsolete, and only a leader that has committed in its
         // own term knows everything that was committed before.
         caughtUp |= confirmed
-                && commitIndex >= Math.max(append.commitIndex(), Math.min(confirmedIndex, log.getLastIndex()))
+                && followerRole.finishCatchUp(append.commitIndex())
+                && commitIndex >= Math.min(confirmedIndex, log.getLastIndex())
                 && log.getEntryTerm(commitIndex) == getTerm();
     }
 
@@ -692,6 +706,7 @@ public final class RaftGroup {
         followerRole = null;
         revokeConfirmation();
         commitIndex = 0;
+        quorumContact = new QuorumContact();
         joined = false;
         caughtUp = false;
         elections.discardBallot();

@@ -357,6 +357,11 @@ public final class ReplicatedLog implements Closeable {
         }
 
         @Override
+        public void onRefused(int peerId) {
+            environment.logExecutor().execute(() -> groups.values().forEach(group -> group.onRefused(peerId)));
+        }
+
+        @Override
         public void onDisconnected(int peerId) {
             environment.logExecutor().execute(() -> groups.values().forEach(group -> group.onDisconnected(peerId)));
         }

@@ -94,7 +94,9 @@ final class EpochDelivery {
 
     void addItem(byte kind, byte[] bytes) {
         unsavedItems.add(new Item(opened.epochId(), getLastNumber() + 1, network.getMicros(), kind, bytes));
-        unsavedBytes += unsavedItems.getLast().computeSize();
+        int byteCount = unsavedItems.getLast().computeSize();
+        unsavedBytes += byteCount;
+        network.getDeliveryController().recordItem(byteCount);
     }
 
     /** Returns the number of the stream's batches up to the item with {@code number}, which is at least the saved one. */

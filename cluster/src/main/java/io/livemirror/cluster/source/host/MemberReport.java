@@ -38,8 +38,18 @@ public record MemberReport(
      *
      * @param confirmed is false from a restart until a leader has found the member up to date
      * @param leaderId the leader that has been heard within the election timeout, or 0
+     * @param mayHaveBeenCutOff is false if the member followed the group until the process of another voter ended
+     * @param reportedCommitIndex the highest index that it has heard to be committed
+     * @param divergent whether it has found different bytes for a batch on another member
      */
-    public record RaftState(long term, boolean confirmed, int leaderId) {}
+    public record RaftState(
+            long term,
+            boolean confirmed,
+            int leaderId,
+            boolean mayHaveBeenCutOff,
+            long reportedCommitIndex,
+            boolean divergent) {}
+
     /** The last of several logs has every saved transaction that any of them has. */
     public static final Comparator<MemberReport> LOG_ORDER = Comparator.comparingLong(MemberReport::lastTerm)
             .thenComparingLong(MemberReport::lastIndex)

@@ -76,7 +76,13 @@ final class ReplicaRecovery {
                 group.isLeader(),
                 group.hasQuorum(),
                 isServing,
-                new MemberReport.RaftState(group.getTerm(), group.isConfirmed(), group.getLeaderId()));
+                new MemberReport.RaftState(
+                        group.getTerm(),
+                        group.isConfirmed(),
+                        group.getLeaderId(),
+                        group.getRecovery().mayHaveBeenCutOff(),
+                        group.getRecovery().getReportedCommitIndex(),
+                        group.getRecovery().hasFoundDivergence()));
     }
 
     /**

@@ -1,7 +1,9 @@
 package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.cluster.recovery.RecoveryRequest;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.ingest.StreamMessage.Item;
@@ -116,6 +118,8 @@ class DivergentCopiesTest {
         sendTransaction(3, Map.of());
         scheduler.runFor(5 * Scheduler.SECOND);
         assertThat(client.savedSequence).isEqualTo(2);
+        assertThatThrownBy(() -> new SimulatedOperator(cluster).runCommand(RecoveryRequest.ALL_SOURCES))
+                .hasMessageEndingWith("--lost-nodes 2");
 
         cluster.getNode(2).start();
         assertThat(readCommonKeys(3)).containsExactly(1L, 2L, 3L);

@@ -7,10 +7,14 @@ import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.TargetMembership;
 import io.livemirror.protocol.ingest.StreamMessage;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long faults delay visibility, in simulated time, and what restarted members may do. */
 class FailoverTest {
@@ -23,6 +27,8 @@ class FailoverTest {
 
     @BeforeEach
     void startSource() {
+        cluster.raiseFeatureLevel();
+        scheduler.runFor(100 * Scheduler.MILLISECOND);
         cluster.sendIntervalNanos = 4 * Scheduler.MILLISECOND;
         sender = cluster.addSender();
         cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
@@ -111,10 +117,33 @@ class FailoverTest {
     void senderWithoutBandwidthForThreeCopiesRelaysAndStillHidesAStall() {
         sender.client.itemNanos = 3 * Scheduler.MILLISECOND / 2;
         scheduler.runFor(45 * Scheduler.SECOND);
-        assertThat(measureMaximumLagMillis()).isLessThan(50);
+        // A random burst of fragments can queue for 50 ms even as one copy, which no delivery mode avoids.
+        sender.client.maxSingleCopyQueueNanos = 0;
+        assertThat(measureMaximumLagMillis() - sender.client.maxSingleCopyQueueNanos / Scheduler.MILLISECOND)
+                .isLessThan(20);
         leader.process.pause();
         scheduler.schedule(200 * Scheduler.MILLISECOND, leader.process::resume);
         assertThat(measureMaximumLagMillis()).isLessThan(100);
+    }
+
+    @Test
+    void senderReturnsToDirectDeliveryOnceItsLoadHasHalved() {
+        sender.client.itemNanos = 3 * Scheduler.MILLISECOND / 2;
+        // After two failed attempts, the next one is 20 s later.
+        scheduler.runFor(20 * Scheduler.SECOND);
+        sender.generates = false;
+        sender.sendsHeartbeats = false;
+        scheduler.runFor(3 * Scheduler.SECOND);
+        Set<Integer> receiverIds = new HashSet<>();
+        sender.client.itemNanos = 0;
+        sender.client.itemRewriter = (nodeId, item) -> {
+            receiverIds.add(nodeId);
+            return item;
+        };
+        sender.sendsHeartbeats = true;
+        scheduler.runFor(100 * Scheduler.MILLISECOND);
+
+        assertThat(receiverIds).containsExactlyInAnyOrder(1, 2, 3);
     }
 
     @Test
@@ -292,27 +321,34 @@ class FailoverTest {
         cluster.waitUntil("the new source saves", () -> created.savedSequence > 0);
     }
 
-    @Test
-    void diskCanBeLostAsSoonAsANewSourceIsReady() {
-        // The slow disk is slower than the sender, so its member becomes ready only if it joins at the source's start.
-        for (int attemptCount = 1; ; attemptCount++) {
-            logFollower.maximumWriteNanos = 2 * Scheduler.SECOND;
-            SimulatedSender created = cluster.addSender();
-            cluster.moveSource(created.sourceId, List.of(1, 2, 3));
-            if (scheduler.runUntil(() -> created.savedSequence > 0 && cluster.isRecovered(), 10 * Scheduler.SECOND)) {
-                break;
-            }
-            assertThat(attemptCount)
-                    .as("sources whose slow member did not become ready")
-                    .isLessThan(10);
-            logFollower.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
-            cluster.waitUntil("the member catches up on a healthy disk", cluster::isSettled);
-        }
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 70, 130, 290, 710})
+    void diskCanBeLostAsSoonAsANewSourceIsReady(int startOffsetMillis) {
+        scheduler.runFor(startOffsetMillis * Scheduler.MILLISECOND);
+        logFollower.maximumWriteNanos = 2 * Scheduler.SECOND;
+        SimulatedSender created = cluster.addSender();
+        cluster.moveSource(created.sourceId, List.of(1, 2, 3));
+        cluster.waitUntil("all nodes are ready", () -> created.savedSequence > 0 && cluster.isRecovered());
         cluster.nodes.forEach(SimulatedNode::cutPower);
         logFollower.maximumWriteNanos = SimulatedNode.HEALTHY_LATENCY_NANOS;
         servingFollower.wipeDisk();
         cluster.nodes.forEach(SimulatedNode::start);
         cluster.checkConvergence();
+    }
+
+    @Test
+    void slowMemberThatMissesTheStartOfASourceBecomesReady() {
+        logFollower.maximumWriteNanos = 2 * Scheduler.SECOND;
+        cluster.network.partition(1, 3);
+        cluster.network.partition(2, 3);
+        // Otherwise a snapshot can be so recent that the member reaches the commit index by chance.
+        leader.maximumReplayNanos = 300 * Scheduler.MILLISECOND;
+        SimulatedSender created = cluster.addSender();
+        cluster.moveSource(created.sourceId, List.of(1, 2, 3));
+        cluster.waitUntil("the other members save", () -> created.savedSequence > 500);
+        cluster.network.heal();
+
+        cluster.waitUntil("the slow member is ready", logFollower::isReady);
     }
 
     private long measureMaximumLagMillis() {

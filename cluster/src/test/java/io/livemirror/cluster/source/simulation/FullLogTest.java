@@ -79,6 +79,8 @@ class FullLogTest {
         scheduler.runFor(Scheduler.SECOND);
         assertThat(cluster.findSourceError(sender.sourceId)).contains("does not fit on the disks");
         cluster.checkConvergence();
+        // The last acknowledgement can still be on its way.
+        scheduler.runFor(200 * Scheduler.MILLISECOND);
         assertThat(small.savedSequence).isEqualTo(small.history.getLastSequence());
     }
 

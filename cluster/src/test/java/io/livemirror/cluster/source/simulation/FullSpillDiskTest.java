@@ -59,7 +59,7 @@ class FullSpillDiskTest {
 
     private static void restartWithoutRoom(SimulatedNode node) {
         node.kill();
-        node.storageMemoryBytes = 1 << 20;
+        node.storageMemoryBytes = 640 << 10;
         node.disk.setReportedSpace(NEARLY_FULL);
         node.start();
     }

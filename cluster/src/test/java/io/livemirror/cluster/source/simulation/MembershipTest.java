@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.protocol.ingest.StreamMessage.Item;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,16 +52,8 @@ class MembershipTest {
     @Test
     void votersChangeAfterOneSealIfTheSenderCannotCloseItsEpoch() {
         moveAndSettle(List.of(1, 2, 3));
-        cluster.objectStore.failureProbability = 1;
-        RaftGroup group = cluster.getNode(1).findGroup(sender.sourceId);
-        for (int attemptCount = 0; !group.hasBackpressure() || sender.isSaving(); attemptCount++) {
-            assertThat(attemptCount).isLessThan(10_000);
-            // Replay can stop before the log is full. A new epoch acknowledges the backlog, which frees the window.
-            if (!sender.isSaving() && !group.hasBackpressure()) {
-                sender.reconnect();
-            }
-        }
-        // The outage can have moved the leadership.
+        assertThat(sender.isSaving()).isTrue();
+        sender.client.sendFilter = (_, message) -> !(message instanceof Item item && item.kind() == Item.CLOSE);
         RaftGroup leader = cluster.findLeader(sender.sourceId).findGroup(sender.sourceId);
         cluster.moveSource(sender.sourceId, List.of(1, 2, 4));
         cluster.waitUntil("the change is pending", leader::hasPendingMembershipChange);
@@ -71,7 +64,7 @@ class MembershipTest {
         assertThat(leader.getLog().getVoterIds()).contains(4);
         assertThat(leader.getTerm()).isEqualTo(previousTerm + 1);
 
-        cluster.objectStore.failureProbability = 0;
+        sender.client.sendFilter = (_, _) -> true;
         cluster.checkConvergence();
     }
 

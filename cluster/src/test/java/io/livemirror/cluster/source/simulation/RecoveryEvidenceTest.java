@@ -96,6 +96,32 @@ class RecoveryEvidenceTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void memberThatWasCutOffDoesNotProveThatARestartedOneHasItsDisk(int cutOffId) {
+        startSource(4);
+        SimulatedNode absent = cluster.getNode(4 - cutOffId);
+        SimulatedNode restarted = cluster.getNode(2);
+        cluster.objectStore.failureProbability = 1;
+        SimulatedDisk oldDisk = restarted.disk.copy();
+        cluster.nodes.forEach(node -> cluster.network.partition(cutOffId, node.id));
+        sender.client.blockedNodeIds.add(cutOffId);
+        assertThat(sender.isSaving()).isTrue();
+        scheduler.runFor(Scheduler.SECOND);
+        absent.kill();
+        restarted.kill();
+        cluster.objectStore.failureProbability = 0;
+        cluster.network.heal();
+        restarted.disk = oldDisk;
+        restarted.start();
+
+        assertThatThrownBy(() -> operator.runCommand(RecoveryRequest.ALL_SOURCES))
+                .hasMessageEndingWith("--lost-nodes " + absent.id);
+        sender.client.blockedNodeIds.clear();
+        absent.start();
+        cluster.checkConvergence();
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void logContinuesACheckpointWithoutAReadablePosition(boolean isMissing) {
         startSource(5);

@@ -42,6 +42,9 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
 
     long sentItemCount;
 
+    /** The longest queue that the interface would have had with one copy of each item. */
+    long maxSingleCopyQueueNanos;
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final int sourceId;
@@ -50,6 +53,8 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
     private EpochSender sender;
     private boolean isKilled;
     private long interfaceFreeNanos;
+    private long singleCopyFreeNanos;
+    private long lastItemNumber;
 
     SimulatedClient(SimulatedCluster cluster, int sourceId) {
         this.cluster = cluster;
@@ -147,6 +152,7 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
     public void onOpened(StreamMessage.Opened message) {
         opened = message;
         epochCount++;
+        lastItemNumber = 0;
     }
 
     @Override
@@ -192,6 +198,12 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
             long offsetMicros = process.sourceNode.getClock().getMicros() - getMicros() - 20;
             int itemCount = envelope.message() instanceof StreamMessage.Item ? 1 : 0;
             sentItemCount += itemCount;
+            if (envelope.message() instanceof StreamMessage.Item item && item.number() > lastItemNumber) {
+                lastItemNumber = item.number();
+                singleCopyFreeNanos = Math.max(singleCopyFreeNanos, scheduler.getNowNanos()) + itemNanos;
+                maxSingleCopyQueueNanos =
+                        Math.max(maxSingleCopyQueueNanos, singleCopyFreeNanos - scheduler.getNowNanos());
+            }
             interfaceFreeNanos = Math.max(interfaceFreeNanos, scheduler.getNowNanos()) + itemCount * itemNanos;
             requestNanos = Math.max(requestNanos, interfaceFreeNanos + cluster.network.drawDelayNanos());
             scheduler.schedule(requestNanos - scheduler.getNowNanos(), () -> {

@@ -24,6 +24,9 @@ final class SimulatedNetwork {
     private final Scheduler scheduler;
     private final SortedMap<Integer, Endpoint> endpoints = new TreeMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    /** The machines that run without a process. */
+    private final Set<Integer> refusingIds = new HashSet<>();
+
     private final Map<Link, Long> lastDeliveryNanos = new HashMap<>();
     /** The control messages that each node has sent and received. */
     final Map<Integer, Integer> controlMessageCounts = new HashMap<>();
@@ -38,19 +41,26 @@ final class SimulatedNetwork {
     Transport connect(int nodeId, Executor executor) {
         Endpoint endpoint = new Endpoint(nodeId, executor);
         endpoints.put(nodeId, endpoint);
+        refusingIds.remove(nodeId);
         return endpoint;
     }
 
     /** Removes a node's process. Its peers notice at once only if it closes its connections. */
     void disconnect(int nodeId, boolean closesConnections) {
         endpoints.remove(nodeId);
+        if (closesConnections) {
+            refusingIds.add(nodeId);
+        }
         for (Endpoint peer : endpoints.values()) {
             if (closesConnections && !blockedLinks.contains(new Link(nodeId, peer.nodeId))) {
                 long lastMessageNanos = lastDeliveryNanos.getOrDefault(new Link(nodeId, peer.nodeId), 0L);
                 scheduler.schedule(
                         Math.max(drawDelayNanos(), lastMessageNanos - scheduler.getNowNanos()),
                         () -> peer.executor.execute(
-                                () -> peer.receivers.values().forEach(receiver -> receiver.onDisconnected(nodeId))));
+                                () -> peer.receivers.values().forEach(receiver -> {
+                                    receiver.onRefused(nodeId);
+                                    receiver.onDisconnected(nodeId);
+                                })));
             }
         }
     }
@@ -119,6 +129,10 @@ final class SimulatedNetwork {
                 Endpoint target = endpoints.get(receiverId);
                 if (target != null) {
                     target.executor.execute(() -> target.receivers.get(channel).onMessage(nodeId, message.flip()));
+                } else if (channel == Channel.LOG
+                        && refusingIds.contains(receiverId)
+                        && !blockedLinks.contains(new Link(receiverId, nodeId))) {
+                    executor.execute(() -> receivers.get(channel).onRefused(receiverId));
                 }
             });
         }

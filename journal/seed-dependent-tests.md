@@ -1,0 +1,17 @@
+# Simulator tests that depended on their seed
+
+Any change to messages or timing gives a simulator test another schedule, so a test that fails with some seeds will fail some day.
+`-Dsimulation.seedOffset=N` runs them with others.
+
+| Test | Failed | Cause | Change |
+| --- | --- | --- | --- |
+| `FailoverTest.senderWithoutBandwidthForThreeCopiesRelaysAndStillHidesAStall` | 1 of 45 | A random burst of fragments queues for up to 50 ms even as one copy. Over 60 seeds, that queue was 18 to 42 ms, and the rest of the lag 1 to 13 ms. | The limit is 20 ms beyond that queue, instead of 50 ms in all. 60 seeds pass. |
+| `MembershipTest.votersChangeAfterOneSealIfTheSenderCannotCloseItsEpoch` | 3 of 60 | It stopped the sender by an outage of the object store. The sender could sometimes close its epoch anyway, or the leadership moved. | The Close item is dropped instead. 120 seeds pass, and it still fails if a seal forgets the pending change. |
+| `FullLogTest.transactionThatExceedsTheDiskIsRefused` | Once | It read the sender's sequence while the last acknowledgement was on its way. | It waits 200 ms for that. |
+| `FullSpillDiskTest.followerRestoresTheCheckpointThatItCannotReach` | 9 of 12 | With more compact write buffers, the follower no longer fills 1 MiB. | It has 640 KiB. Its set-up still fails with 5 of 12 seeds. |
+
+## H51: relayed delivery did not end when the load fell
+
+The first investigation showed that nothing called `DeliveryController.recordItem`, so the load always measured 0. After a bulk load a sender kept
+relaying for up to 5 minutes, although the manual says that the wait ends when the load halves. `EpochDelivery` now reports each item.
+`FailoverTest.senderReturnsToDirectDeliveryOnceItsLoadHasHalved` fails without that. It has no script.
