@@ -1,11 +1,13 @@
 package io.livemirror.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param excludedColumnNames the sources' names of the columns that an operator has dropped
  * @param sourceColumnNames by column id, the name on the sources, which an operator's rename does not change
  * @param createdStaged whether a staged source created the table
+ * @param replacements by column id; empty below feature level 2
  */
 public record TableOrigin(
         List<Group> groups,
@@ -34,12 +37,18 @@ public record TableOrigin(
         Set<String> excludedColumnNames,
         Map<Integer, String> sourceColumnNames,
         boolean createdStaged,
-        List<RowMask> masks) {
+        List<RowMask> masks,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ColumnReplacement> replacements) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
     public static final TableOrigin EMPTY = new TableOrigin(
-            List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of());
+            List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(),
+            Map.of());
+
+    public TableOrigin {
+        replacements = Objects.requireNonNullElse(replacements, Map.of());
+    }
 
     /** The sources that have one binding. */
     public record Group(TableBinding binding, Set<Integer> sourceIds) {}
@@ -55,6 +64,7 @@ public record TableOrigin(
         public final Set<String> excludedColumnNames;
         public final Map<Integer, String> sourceColumnNames;
         public final List<RowMask> masks;
+        public final Map<Integer, ColumnReplacement> replacements;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -68,6 +78,7 @@ public record TableOrigin(
             excludedColumnNames = new HashSet<>(origin.excludedColumnNames);
             sourceColumnNames = new HashMap<>(origin.sourceColumnNames);
             createdStaged = origin.createdStaged;
+            replacements = new HashMap<>(origin.replacements);
             Set<Integer> sourceIds = catalog.sources().keySet();
             bindings.keySet().retainAll(sourceIds);
             validFromMicros.keySet().retainAll(sourceIds);
@@ -104,7 +115,8 @@ public record TableOrigin(
                     Set.copyOf(excludedColumnNames),
                     Map.copyOf(sourceColumnNames),
                     createdStaged,
-                    List.copyOf(masks));
+                    List.copyOf(masks),
+                    Map.copyOf(replacements));
         }
     }
 

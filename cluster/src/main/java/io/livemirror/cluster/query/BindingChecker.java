@@ -1,6 +1,7 @@
 package io.livemirror.cluster.query;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.ColumnReplacement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableOrigin;
@@ -79,6 +80,7 @@ final class BindingChecker {
                     && source.origin() != null
                     && !source.finished()) {
                 problem = findMissingColumn(binding, defaultedColumnIds);
+                problem = problem != null ? problem : findPossibleRename(origin, source.id(), binding, columnIds);
             }
             if (origin.awaitedSourceIds().contains(source.id())) {
                 problem =
@@ -126,6 +128,30 @@ final class BindingChecker {
             if (binding.findColumn(column.getValue()) == null) {
                 return "another source has added column \"%s\" with a default; run that migration on this source too, or drop the mirrored column"
                         .formatted(column.getKey());
+            }
+        }
+        return null;
+    }
+
+    /** See {@link ColumnReplacement}. */
+    private static @Nullable String findPossibleRename(
+            TableOrigin origin, int sourceId, TableBinding binding, Map<String, Integer> columnIds) {
+        for (Map.Entry<Integer, ColumnReplacement> entry : origin.replacements().entrySet()) {
+            TableBinding.Column replaced = binding.findColumn(entry.getKey());
+            ColumnReplacement replacement = entry.getValue();
+            if (replaced == null || !replacement.sourceIds().contains(sourceId)) {
+                continue;
+            }
+            for (Map.Entry<String, Integer> column : columnIds.entrySet()) {
+                if (column.getValue() > replacement.lastColumnId()
+                        && binding.findColumn(column.getValue()) == null
+                        && origin.groups().stream()
+                                .anyMatch(group -> !replacement.sourceIds().containsAll(group.sourceIds())
+                                        && group.binding().releasedColumnIds().contains(replaced.columnId())
+                                        && group.binding().findColumn(column.getValue()) != null)) {
+                    return "column \"%s\" of another source can be its column \"%s\" under a later name; run that migration on this source too"
+                            .formatted(column.getKey(), replaced.name());
+                }
             }
         }
         return null;

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The connector knows only that DDL has committed between two readings of the catalog. Locks and settings fix each race. */
@@ -75,6 +76,62 @@ class DdlPositionTest extends MirrorTestBase {
                 "TABLE event",
                 "CREATE TABLE event_3 PARTITION OF event FOR VALUES FROM (200) TO (300); INSERT INTO event VALUES (201, 1)",
                 "DROP TABLE event_3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE event DETACH PARTITION spare",
+                "ALTER TABLE event DETACH PARTITION spare; ALTER TABLE spare RENAME id TO old_id",
+                "DROP TABLE spare; SELECT pg_stat_force_next_flush(), pg_sleep(1)"
+            })
+    void snapshotWithABrieflyAttachedPartitionIsNotAnsweredWithoutIt(String removal) throws Exception {
+        mirrorTables(
+                CREATE_EVENTS + "CREATE TABLE spare (LIKE event INCLUDING ALL); INSERT INTO spare VALUES (201, 1)",
+                "TABLE event");
+        assertEachSnapshot(
+                "TABLE event", "ALTER TABLE event ATTACH PARTITION spare FOR VALUES FROM (200) TO (300)", removal);
+    }
+
+    @Test
+    void snapshotWithABriefChildIsNotAnsweredWithoutIt() throws Exception {
+        mirrorTables(
+                "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int PRIMARY KEY, extra int); INSERT INTO child VALUES (1)",
+                "TABLE parent");
+        assertEachSnapshot(
+                "TABLE parent",
+                "ALTER TABLE child INHERIT parent",
+                "ALTER TABLE child NO INHERIT parent; ANALYZE parent");
+    }
+
+    @Test
+    void renamedPublicationIsFollowedUntilAnotherTakesItsName() throws Exception {
+        mirrorTables(CREATE_ITEMS, "TABLE item");
+        shard.execute("ALTER PUBLICATION mirror RENAME TO former", "INSERT INTO item (id) VALUES (1001)");
+        assertEqualAfterLoad(shard, "TABLE item");
+        shard.execute("INSERT INTO item (id) VALUES (1002)");
+        assertEqualNow(shard, "TABLE item");
+        shard.execute("CREATE PUBLICATION mirror FOR TABLE item WHERE (id = 1001)");
+        assertEqualAfterLoad(shard, "SELECT id FROM item WHERE id = 1001");
+        assertThat(queryMirror(shard, "SELECT id FROM item")).containsExactly("1001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            quoteCharacter = '`',
+            value = {
+                "to_timestamp($1)::date::text; SET LOCAL TimeZone = 'America/Lima'; SELECT",
+                "($1 / 3::float8)::text; SET LOCAL extra_float_digits = -3; SELECT",
+                "$1 || current_setting('app.tenant', true); SET LOCAL app.tenant = 'east'; SELECT",
+                "$1::text; SELECT; CREATE OR REPLACE FUNCTION format_label(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT (-$1)::text'"
+            })
+    void deletedRowHasNoGeneratedValueThatItsWriterDidNotStore(String body, String setting, String laterDdl)
+            throws Exception {
+        mirrorTables("""
+            CREATE FUNCTION format_label(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN %s; END$$;
+            CREATE TABLE job (id int PRIMARY KEY, label text GENERATED ALWAYS AS (format_label(id)) STORED)""".formatted(body), "TABLE job");
+        assertEachSnapshot("TABLE job", setting + "; INSERT INTO job VALUES (1)", "DELETE FROM job; " + laterDdl);
     }
 
     @Test

@@ -77,6 +77,59 @@ class ShardDifferenceTest extends TwoShardTestBase {
     }
 
     @Test
+    void columnNameThatOnlyTheStreamShowsMatchesTheOtherShardsColumn() throws Exception {
+        replaceColumnOnSecondShard();
+        shard.execute(
+                "ALTER TABLE item DROP a; ALTER TABLE item ADD a int; UPDATE item SET a = 100; ALTER TABLE item RENAME a TO b");
+        assertEqualAfterLoad(shard, "TABLE item");
+        assertThat(queryShards("SELECT id, b FROM item")).containsExactlyInAnyOrder("1|100", "1|200");
+        second.execute("ALTER TABLE item RENAME a TO b");
+        assertAllEqualAfterLoad("TABLE item");
+    }
+
+    @Test
+    void columnThatMayHaveHadTheOtherShardsNameIsRefused() throws Exception {
+        replaceColumnOnSecondShard();
+        shard.execute("ALTER TABLE item DROP a; ALTER TABLE item ADD a int; ALTER TABLE item RENAME a TO b");
+        assertEqualAfterLoad(shard, "TABLE item");
+        assertThatThrownBy(() -> queryShards("SELECT b FROM item"))
+                .hasMessageContaining("run that migration on this source too");
+        second.execute("ALTER TABLE item RENAME a TO b");
+        assertAllEqualAfterLoad("TABLE item");
+
+        shard.execute("ALTER TABLE item DROP b, ADD c int");
+        assertThat(queryShards("SELECT c FROM item")).containsExactly("null", "null");
+    }
+
+    @Test
+    void objectNamesHaveTheSourcesText() throws Exception {
+        mirrorShards("""
+            CREATE SCHEMA s; CREATE VIEW s.v AS SELECT; CREATE VIEW v AS SELECT; CREATE VIEW pg_am AS SELECT; CREATE TYPE link AS (target regclass);
+            CREATE TABLE item (target regclass PRIMARY KEY, types regtype[] DEFAULT '{link}', target_oid oid GENERATED ALWAYS AS (target::oid) STORED);
+            CREATE TABLE nested (id int PRIMARY KEY, value link, target regclass GENERATED ALWAYS AS ((value).target) STORED);
+            INSERT INTO item VALUES ('item'), ('s.v'); INSERT INTO nested VALUES (1, ROW('v'))""");
+        executeOnShards(
+                "INSERT INTO item VALUES ('v'), ('public.pg_am'); INSERT INTO nested VALUES (2, ROW('v'))",
+                "ALTER TABLE item ADD origin regclass DEFAULT 'v'");
+        assertAllEqualAfterLoad("TABLE item");
+        assertAllEqualAfterLoad("TABLE nested");
+        executeOnShards("ALTER VIEW v RENAME TO w");
+        assertAllEqualAfterLoad("TABLE item");
+        assertAllEqualAfterLoad("TABLE nested");
+    }
+
+    @Test
+    void droppedObjectThatNoValueNamesNeedsNoLoad() throws Exception {
+        mirrorShards("""
+            CREATE VIEW v AS SELECT; CREATE VIEW w AS SELECT; CREATE TABLE item (id int PRIMARY KEY, target regclass, targets regclass[]);
+            INSERT INTO item VALUES (1, 'pg_class', '{pg_class}')""");
+        runWithoutLoads(() -> {
+            executeOnShards("DROP VIEW v; ALTER VIEW w RENAME TO x");
+            assertAllEqualNow("TABLE item");
+        });
+    }
+
+    @Test
     void objectIdentifierLosesTheNameOfADroppedObject() throws Exception {
         mirrorShards(
                 "CREATE SCHEMA s; CREATE VIEW s.v AS SELECT; CREATE TABLE item (id int PRIMARY KEY, target regclass); INSERT INTO item VALUES (1, 's.v')");
@@ -129,5 +182,14 @@ class ShardDifferenceTest extends TwoShardTestBase {
         shard.execute("DROP TABLE listed_1, ranged_1");
         assertEqualAfterLoad(shard, "TABLE listed");
         assertEqualAfterLoad(shard, "TABLE ranged");
+    }
+
+    private void replaceColumnOnSecondShard() throws Exception {
+        mirrorShards("CREATE TABLE item (id int PRIMARY KEY, a int); INSERT INTO item VALUES (1, 10)");
+        for (String step :
+                List.of("ALTER TABLE item DROP a", "ALTER TABLE item ADD a int", "UPDATE item SET a = 200")) {
+            second.execute(step);
+            waitForLoads();
+        }
     }
 }

@@ -127,6 +127,15 @@ class UnusualChangeTest extends MirrorTestBase {
         assertEqualAfterLoad(shard, "SELECT id FROM item UNION ALL SELECT id FROM attachment");
     }
 
+    @Test
+    void repeatedOversizedChangesDoNotPostponeTheLoad() throws Exception {
+        shard.execute("CREATE TABLE attachment (id int PRIMARY KEY, body bytea); INSERT INTO attachment VALUES (1)");
+        mirrorShard("attachment");
+        shard.execute("UPDATE attachment SET body = repeat(repeat('x', 1000), 34000)::bytea; ".repeat(9)
+                + "UPDATE attachment SET body = NULL");
+        assertEqualAfterLoad(shard, "TABLE attachment");
+    }
+
     private void mirrorShard(String tableName) throws Exception {
         cluster.execute(shard.formatCreateSource());
         assertEqualAfterLoad(shard, "TABLE item");

@@ -1,6 +1,7 @@
 package io.livemirror.connector.postgres.schema;
 
 import io.livemirror.cluster.catalog.RowMask;
+import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.TableMember;
@@ -17,8 +18,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +58,7 @@ final class ChangeClassifier {
             return "its key moved between the table and its partitions";
         }
         Map<String, String> versions = new HashMap<>(current.versions());
+        versions.keySet().removeIf(ObjectNames::isNameVersion);
         if (!listKeyNumbers(previous).equals(listKeyNumbers(current))) {
             // A key on other columns replaces the mirrored table, or a ColumnFill verifies it.
             versions.remove("primary key");
@@ -70,8 +70,8 @@ final class ChangeClassifier {
                 return "DDL replaced its " + version.getKey() + ", so the stream may have omitted changes";
             }
         }
-        if (hasLostNamedObject()) {
-            return "an object that its values can name was dropped";
+        if (sizes.outdatedNameOids().contains(current.oid())) {
+            return "an object that its values can name was dropped or renamed";
         }
         int alteredCount = 0;
         boolean hasNewColumn = false;
@@ -84,6 +84,11 @@ final class ChangeClassifier {
             }
             if (old == null && mayHaveHadPredecessor(column)) {
                 return "the stream may not tell the new column \"" + column.name() + "\" from a dropped one";
+            }
+            if (old != null
+                    && ObjectNames.hasNames(current, column.number())
+                    && !ObjectNames.hasNames(previous, column.number())) {
+                return "an earlier release qualified the names in column \"" + column.name() + "\"";
             }
             if (old != null && !keepsValues(old, column)) {
                 return "the type or the generation of column \"" + column.name() + "\" changed";
@@ -100,6 +105,7 @@ final class ChangeClassifier {
         return !previous.equals(current)
                 && (findReloadCause() != null
                         || !purgeConditions.isEmpty()
+                        || ObjectNames.listChangedOids(previous, current).length > 0
                         || !removedRanges.isEmpty()
                         || current.keyProblem() != null
                         || !previous.formatName().equals(current.formatName())
@@ -155,15 +161,6 @@ final class ChangeClassifier {
                 .mapToInt(column -> Integer.parseUnsignedInt(column.rowVersion()))
                 .findFirst()
                 .orElse(earlierXid);
-    }
-
-    /** A value of a type such as regclass shows the OID once its object is gone. The names also go with the last such column. */
-    private boolean hasLostNamedObject() {
-        Predicate<String> isObjectName = Pattern.compile("name of object \\d+").asMatchPredicate();
-        return previous.versions().keySet().stream()
-                        .anyMatch(isObjectName.and(name -> !current.versions().containsKey(name)))
-                && (current.versions().keySet().stream().anyMatch(isObjectName)
-                        || listColumnNumbers(current).containsAll(listColumnNumbers(previous)));
     }
 
     /** Returns whether a column before {@code added} existed only between the readings. */

@@ -45,7 +45,7 @@ final class ColumnMatcher {
     }
 
     /** Returns the column id for each {@code attnum}, or 0 for an excluded column. It adds the columns that are missing. */
-    Map<Integer, Integer> matchColumns() {
+    Map<Integer, Integer> matchColumns(Map<Integer, String> transientNames) {
         for (PublishedColumn column : table.columns()) {
             if (previous != null && previous.source().findColumn(column.number()) == null) {
                 retiredColumnIds.addAll(mirrored.retireDroppedColumns(column.name()));
@@ -61,8 +61,10 @@ final class ColumnMatcher {
         listUnmatched().forEach(this::claimByName);
         listUnmatched().forEach(column -> claimColumn(column, getPreviousId(column)));
         table.columns().forEach(this::followFormerName);
+        transientNames.forEach(this::followTransientName);
         listUnmatched().forEach(this::addColumn);
         table.columns().forEach(this::recordRename);
+        table.columns().forEach(this::recordReplacement);
         return columnIds;
     }
 
@@ -146,6 +148,37 @@ final class ColumnMatcher {
                 && !MirroredTable.listBoundColumns(peers, columnId).isEmpty()) {
             claimColumn(column, columnId);
             mirrored.releasedColumnIds.add(columnId);
+        }
+    }
+
+    /** Matches the column {@code number} with the one that a shard which has not renamed it yet calls {@code name}. */
+    private void followTransientName(int number, String name) {
+        PublishedColumn column = table.findColumn(number);
+        if (column == null || !mirrored.isAlterable() || mirrored.origin.excludedColumnNames.contains(column.name())) {
+            return;
+        }
+        for (TableBinding peer : peers) {
+            int columnId = peer.findColumnId(name);
+            if (mirrored.findColumn(columnId) != null
+                    && !columnIds.containsValue(columnId)
+                    && peer.columns().stream()
+                            .noneMatch(other -> other.name().equals(column.name())
+                                    || Objects.equals(other.columnId(), columnIds.get(number)))) {
+                columnIds.put(number, columnId);
+                mirrored.origin.formerColumnIds.put(name, columnId);
+                return;
+            }
+        }
+    }
+
+    private void recordReplacement(PublishedColumn column) {
+        int columnId = columnIds.getOrDefault(column.number(), 0);
+        if (previous != null
+                && columnId != 0
+                && columnId != getPreviousId(column)
+                && (mirrored.oldBinding.releasedColumnIds().contains(columnId)
+                        || previous.columnIds().containsValue(columnId))) {
+            mirrored.recordReplacement(columnId);
         }
     }
 

@@ -1,13 +1,29 @@
 package io.livemirror.connector.postgres.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.connector.postgres.source.ServerIdentity;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** What a new leader needs, besides the saved LSN, to continue a source. Tables are keyed by their name on the source. */
-public record MappingState(int formatVersion, ServerIdentity identity, Map<String, TableMapping> tables) {
-    static final int FORMAT_VERSION = 3;
+/**
+ * What a new leader needs, besides the saved LSN, to continue a source.
+ *
+ * @param tables by their names on the source
+ * @param removedLinkCount the server's last count of removed partitions and children, or null below feature level 2
+ */
+public record MappingState(
+        int formatVersion,
+        ServerIdentity identity,
+        Map<String, TableMapping> tables,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long removedLinkCount) {
+    static final int FORMAT_VERSION = 4;
+    private static final int LEVEL_1_FORMAT_VERSION = 3;
 
     public MappingState(ServerIdentity identity, Map<String, TableMapping> tables) {
-        this(FORMAT_VERSION, identity, tables);
+        this(identity, tables, null);
+    }
+
+    public MappingState(ServerIdentity identity, Map<String, TableMapping> tables, @Nullable Long removedLinkCount) {
+        this(removedLinkCount == null ? LEVEL_1_FORMAT_VERSION : FORMAT_VERSION, identity, tables, removedLinkCount);
     }
 }

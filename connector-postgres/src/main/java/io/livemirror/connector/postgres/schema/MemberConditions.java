@@ -1,6 +1,7 @@
 package io.livemirror.connector.postgres.schema;
 
 import io.livemirror.cluster.catalog.RowMask;
+import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.TableMember;
@@ -41,7 +42,12 @@ public final class MemberConditions {
         Map<Long, TableMember> members = table.hierarchy().members();
         for (TableMember member = members.get(oid); member != null; member = members.get(member.parentOid())) {
             String bound = member.bound();
-            if (bound == null || !table.keyNames().containsAll(member.boundColumnNames())) {
+            if (bound == null
+                    || !table.keyNames().containsAll(member.boundColumnNames())
+                    || table.listKeyColumns().stream()
+                            .filter(key -> ObjectNames.hasNames(table, key.number()))
+                            .map(PublishedColumn::name)
+                            .anyMatch(member.boundColumnNames()::contains)) {
                 return null;
             }
             String columns = member.boundColumnNames().stream()

@@ -2,5 +2,10 @@ package io.livemirror.connector.postgres.schema;
 
 import java.util.Set;
 
-/** The partitions and children with a new file that had no page at {@code lsn} and {@code micros}, which follow a reading of the catalog. */
-public record MemberSizes(Set<Long> emptyOids, long lsn, long micros) {}
+/**
+ * What the source's rows show after a reading of the catalog, and no later than {@code micros}.
+ *
+ * @param emptyOids the partitions and children with a new file that had no page at {@code lsn}
+ * @param outdatedNameOids the tables whose values can name an object that was dropped or renamed
+ */
+public record MemberSizes(Set<Long> emptyOids, Set<Integer> outdatedNameOids, long lsn, long micros) {}

@@ -1,7 +1,9 @@
 package io.livemirror.connector.postgres.schema;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.ColumnReplacement;
 import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
@@ -126,6 +128,20 @@ final class MirroredTable {
         return retiredIds;
     }
 
+    /** Records that the reconciling source now fills {@code columnId} from another of its columns. */
+    void recordReplacement(int columnId) {
+        if (catalog.features().hasLevel2()) {
+            int lastColumnId = editor.getColumns().stream()
+                    .mapToInt(ColumnSchema::id)
+                    .max()
+                    .orElseThrow();
+            origin.replacements.merge(
+                    columnId,
+                    new ColumnReplacement(lastColumnId, Set.of(sourceId)),
+                    (old, _) -> old.withSource(sourceId));
+        }
+    }
+
     int addHiddenColumn(DataType type, @Nullable String defaultText) {
         editor.addColumn(new ColumnSchema(0, HiddenColumns.formatName(0), type, true, defaultText));
         int columnId = editor.getColumns().getLast().id();
@@ -173,6 +189,12 @@ final class MirroredTable {
             editor.setShardKey(List.of());
         }
         origin.formerColumnIds.values().removeIf(columnId -> findColumn(columnId) == null);
+        List<Integer> followedIds =
+                origin.bindings.keySet().stream().filter(this::isFollowed).toList();
+        origin.replacements
+                .entrySet()
+                .removeIf(entry -> findColumn(entry.getKey()) == null
+                        || entry.getValue().sourceIds().containsAll(followedIds));
         origin.sourceColumnNames.keySet().removeIf(columnId -> findColumn(columnId) == null);
         Set<Integer> columnIds =
                 editor.getColumns().stream().map(ColumnSchema::id).collect(Collectors.toSet());
@@ -222,5 +244,10 @@ final class MirroredTable {
 
     private boolean isStaged(int id) {
         return Objects.requireNonNull(catalog.sources().get(id)).staged();
+    }
+
+    private boolean isFollowed(int id) {
+        SourceDefinition source = Objects.requireNonNull(catalog.sources().get(id));
+        return source.origin() != null && !source.finished();
     }
 }

@@ -43,6 +43,7 @@ public final class PublicationReconciler {
      *
      * @param mappings by the tables' names on the source
      * @param previousCatalog the catalog that {@code mappings} were derived from, before its edit, if that is known
+     * @param transientNames by table OID and {@code attnum}, a name that the stream has shown and no reading saw
      * @param reloadCounts gives the number of RELOAD TABLE statements so far for a mirrored table's id
      * @param hasIrreplaceableRows tests whether a mirrored table can have rows of a source that cannot load them again
      * @param isStreamCurrent whether the stream has passed the reading that {@code mappings} come from
@@ -54,6 +55,7 @@ public final class PublicationReconciler {
             MemberSizes sizes,
             Map<String, TableMapping> mappings,
             @Nullable Catalog previousCatalog,
+            Map<Integer, Map<Integer, String>> transientNames,
             IntUnaryOperator reloadCounts,
             IntPredicate hasIrreplaceableRows,
             PushedBindings.ValueCounter valueCounter,

@@ -164,6 +164,13 @@ public record TableMapping(
                         || layout.getMaxNumber() > layouts.getFirst().getMaxNumber());
     }
 
+    /** Returns whether the column {@code number} was gone before each change that the stream can still carry. */
+    public boolean isDroppedBeforeLayouts(int number) {
+        return isLoaded
+                && layouts.stream()
+                        .allMatch(layout -> number < layout.getMaxNumber() && !layout.columnNumbers.contains(number));
+    }
+
     /** Returns null if no known definition of the table has {@code shape}. */
     public @Nullable Layout findLayout(RowShape shape) {
         return layouts.stream()

@@ -82,7 +82,10 @@ final class TableReconciler {
         }
         boolean isUnseen = Objects.equals(mirrored.origin.validFromMicros.get(input.sourceId()), TableOrigin.UNSEEN);
         ColumnMatcher matcher = new ColumnMatcher(mirrored, table, previous);
-        Map<Integer, Integer> columnIds = matcher.matchColumns();
+        Map<Integer, String> transientNames = input.transientNames().getOrDefault(table.oid(), Map.of());
+        // A pushed source can have filled the column that a new match would drop.
+        Map<Integer, Integer> columnIds = matcher.matchColumns(
+                transientNames.isEmpty() || input.hasIrreplaceableRows().test(tableId) ? Map.of() : transientNames);
         putBinding(columnIds, Map.of(), null);
         activeBindings = mirrored.listActiveBindings();
         String problem = table.keyProblem() != null ? "it " + table.keyProblem() : followKey(columnIds);

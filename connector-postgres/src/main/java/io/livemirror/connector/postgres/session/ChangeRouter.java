@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -87,7 +88,7 @@ final class ChangeRouter {
                     || relation.isAmbiguous(table.mapping, xid)) {
                 deliverChange(table, null, xid, type, NO_BODY);
             }
-            if (table.load != null || table.mapping.isLoaded()) {
+            if (table.receivesChanges()) {
                 ByteBuffer body =
                         target.generated() == null ? message.duplicate() : evaluateChange(target, xid, type, message);
                 if (body != null) {
@@ -102,7 +103,8 @@ final class ChangeRouter {
         List<FollowedTable> failed = tables.findTables(getCheckedRelation(xid, message.getInt()).oid);
         String cause = RowShape.readString(message);
         lastDescribed = null;
-        failed.forEach(table -> tables.failTable(table, cause));
+        // Each failure doubles the delay of the next load, so a table that already waits for one ignores the change.
+        failed.stream().filter(FollowedTable::receivesChanges).forEach(table -> tables.failTable(table, cause));
     }
 
     void applyTruncation(int xid, ByteBuffer message) throws SQLException, IOException, InterruptedException {
@@ -160,6 +162,11 @@ final class ChangeRouter {
             // The source repeats the Relation message after any DDL on the table, also DDL that keeps its shape.
             watcher.includeTransaction(xid);
             relation.checkDefinition(tables, watcher);
+            Map<Integer, Map<Integer, String>> transientNames = relation.findTransientNames(tables, watcher, xid);
+            if (!transientNames.isEmpty()) {
+                tables.recordTransientNames(transientNames);
+                watcher.followMirroredTables();
+            }
         }
         return relation;
     }

@@ -42,6 +42,10 @@ public record ConnectorContext(
                 spoolDirectory);
     }
 
+    boolean hasFeatureLevel2() {
+        return catalogs.getCatalog().features().hasLevel2();
+    }
+
     int getReloadCount(int tableId) {
         SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
         SourceOrigin origin = source == null ? null : source.origin();

@@ -36,6 +36,10 @@ final class FollowedTable {
         this.mapping = mapping;
     }
 
+    boolean receivesChanges() {
+        return load != null || mapping.isLoaded();
+    }
+
     boolean canStartLoad() {
         return schema != null
                 && !mapping.isLoaded()

@@ -16,12 +16,14 @@ import io.livemirror.connector.postgres.schema.Purge;
 import io.livemirror.connector.postgres.schema.RemovedRange;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +75,13 @@ final class FollowedTables {
     private @Nullable Publication guardedPublication;
 
     private long guardedMicros;
+
+    /** The input of the next reconciliation; see {@link PublicationReconciler.Input}. */
+    private Map<Integer, Map<Integer, String>> transientNames = Map.of();
+
+    /** See {@link MappingState}. */
+    private @Nullable Long removedLinkCount;
+
     private boolean hasUnwrittenState;
     private long revision;
     private long heartbeatRevision;
@@ -106,6 +115,7 @@ final class FollowedTables {
         committedMicros = heartbeatMicros + 1;
         hasUnwrittenState = savedState == null || !savedState.identity().equals(identity);
         if (savedState != null) {
+            removedLinkCount = savedState.removedLinkCount();
             savedState.tables().forEach((name, mapping) -> tablesByName.put(name, new FollowedTable(mapping)));
         }
     }
@@ -141,6 +151,25 @@ final class FollowedTables {
         return reconciledCatalog == null;
     }
 
+    void recordTransientNames(Map<Integer, Map<Integer, String>> namesByOid) {
+        transientNames = namesByOid;
+        reconciledCatalog = null;
+    }
+
+    @Nullable
+    Long getRemovedLinkCount() {
+        return removedLinkCount;
+    }
+
+    /** Only a source with partitions or children writes a state for this count alone. */
+    void setRemovedLinkCount(long count) {
+        if (!Objects.equals(removedLinkCount, count) && context.hasFeatureLevel2()) {
+            removedLinkCount = count;
+            hasUnwrittenState |= tablesByName.values().stream()
+                    .anyMatch(table -> table.mapping.source().isParent());
+        }
+    }
+
     void finishRange(FollowedTable table, RemovedRange removed) {
         setMapping(
                 table,
@@ -169,13 +198,12 @@ final class FollowedTables {
                 .orElse(null);
     }
 
-    Map<Integer, Map<Long, Long>> getFileNodesByOid() {
-        Map<Integer, Map<Long, Long>> fileNodes = new HashMap<>();
+    Map<Integer, PublishedTable> getSourceTablesByOid() {
+        Map<Integer, PublishedTable> sourceTables = new HashMap<>();
         tablesByName
                 .values()
-                .forEach(table -> fileNodes.put(
-                        table.mapping.source().oid(), table.mapping.source().fileNodes()));
-        return fileNodes;
+                .forEach(table -> sourceTables.put(table.mapping.source().oid(), table.mapping.source()));
+        return sourceTables;
     }
 
     /** Prepares for the transaction or the heartbeat at {@code lsn} with the timestamp {@code micros}. */
@@ -244,6 +272,7 @@ final class FollowedTables {
                 sizes,
                 getMappings(),
                 reconciledCatalog,
+                transientNames,
                 context::getReloadCount,
                 tableId -> irreplaceable.computeIfAbsent(tableId, context.mirror()::hasIrreplaceableRows),
                 (table, sourceName, columnId) -> valueCounts.computeIfAbsent(
@@ -265,6 +294,7 @@ final class FollowedTables {
             });
         }
         reconciledPublication = publication;
+        transientNames = Map.of();
         applyResults(results, catalog, filler);
         updateStatus();
     }
@@ -289,6 +319,17 @@ final class FollowedTables {
         guard.raiseValidFrom(
                 createAffectedTables(context.catalogs().getCatalog()).findIncludingIds(schemaName, name, shape),
                 getMicrosAfter(micros));
+    }
+
+    /** Makes the tables that are or include one of the relations {@code oids} refuse the snapshots up to {@code micros}. */
+    void guardParents(Set<Long> oids, long micros) {
+        guard.raiseValidFrom(
+                tablesByName.values().stream()
+                        .filter(table -> Arrays.stream(table.mapping.source().listRelationOids())
+                                .anyMatch(oids::contains))
+                        .map(table -> table.mapping.tableId())
+                        .toList(),
+                micros + 1);
     }
 
     /** Discards the table's rows, so that queries on it fail until it is loaded again. */
@@ -356,7 +397,7 @@ final class FollowedTables {
     void commit(long lsn) throws IOException {
         long stateId = log.getPosition().stateId();
         if (hasUnwrittenState) {
-            stateId = context.store().writeState(new MappingState(identity, getMappings()), stateId);
+            stateId = context.store().writeState(new MappingState(identity, getMappings(), removedLinkCount), stateId);
             hasUnwrittenState = false;
         }
         if (log.isInTransaction()) {

@@ -3,6 +3,8 @@ package io.livemirror.connector.postgres.session;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.schema.TableMapping.Layout;
 import io.livemirror.connector.postgres.source.CopyStream;
+import io.livemirror.connector.postgres.source.EvaluationChecker;
+import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
@@ -17,12 +19,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,28 +136,66 @@ final class GeneratedColumns {
         }
         boolean hasLookups = hasLaterValues;
         List<ByteBuffer> bodies =
-                readValues(formatQuery(rows.toString(), false), changes, unchangedOutputs, connection);
-        if (hasLookups || !hasLaterValues || isIrreproducible) {
+                readValues(formatQuery(rows.toString(), Set.of()), changes, unchangedOutputs, connection);
+        if (hasLookups || !hasLaterValues || isIrreproducible || usesObjectNames()) {
             return bodies;
         }
         // Refusing the snapshots before each superseded row would keep a table with a hot row unreadable.
+        List<ByteBuffer> evaluated = evaluateSuperseded(rows.toString(), changes, unchangedOutputs, connection);
+        hasLaterValues = evaluated == null;
+        return Objects.requireNonNullElse(evaluated, bodies);
+    }
+
+    /** Returns null if the value that a writer stored in a superseded row can differ from its evaluation. */
+    private @Nullable List<ByteBuffer> evaluateSuperseded(
+            String rows, List<Change> changes, List<BitSet> unchangedOutputs, SourceConnection connection)
+            throws SQLException {
+        int oldestXid = lookupXids.stream()
+                .reduce((first, second) -> first - second < 0 ? first : second)
+                .orElseThrow();
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
         try {
+            Set<Integer> evaluatedNumbers = findRepeatableOutputs(connection, oldestXid);
+            if (evaluatedNumbers.isEmpty()) {
+                return null;
+            }
+            String query = formatQuery(rows, evaluatedNumbers);
             hasLaterValues = false;
-            List<ByteBuffer> evaluated =
-                    readValues(formatQuery(rows.toString(), true), changes, unchangedOutputs, connection);
-            return hasLaterValues ? bodies : evaluated;
-        } catch (SQLException _) {
-            // The expression needs the writer's settings. A lost connection fails the next statement.
-            isIrreproducible = true;
-            hasLaterValues = true;
-            return bodies;
+            List<ByteBuffer> bodies = readValues(query, changes, unchangedOutputs, connection);
+            return !hasLaterValues && EvaluationChecker.isIndependentOfSettings(connection, query) ? bodies : null;
+        } catch (SQLException exception) {
+            // An undefined name needs the writer's search path. A lost connection fails the next statement.
+            isIrreproducible = String.valueOf(exception.getSQLState()).startsWith("42");
+            return null;
+        } finally {
+            connection.execute("ROLLBACK; DISCARD PLANS");
         }
+    }
+
+    private Set<Integer> findRepeatableOutputs(SourceConnection connection, int xid) throws SQLException {
+        Set<Integer> numbers = new HashSet<>();
+        for (PublishedColumn output : outputs) {
+            if (getColumn(output.number()).isRead
+                    && EvaluationChecker.hasRepeatableFunctions(connection, table.oid(), output.number(), xid)) {
+                numbers.add(output.number());
+            }
+        }
+        return numbers;
+    }
+
+    /** Returns whether a query reads or prints a value of a type such as regclass, and so changes the search path. */
+    private boolean usesObjectNames() {
+        return Stream.concat(
+                        inputNumbers.stream(),
+                        Stream.concat(outputs.stream(), table.listKeyColumns().stream())
+                                .map(PublishedColumn::number))
+                .anyMatch(number -> ObjectNames.hasNames(table, number));
     }
 
     private List<ByteBuffer> readValues(
             String query, List<Change> changes, List<BitSet> unchangedOutputs, SourceConnection connection)
             throws SQLException {
-        CopyStream copy = connection.startCopy(query);
+        CopyStream copy = connection.startCopy("COPY (" + query + ") TO STDOUT");
         TextTuple values = new TextTuple(outputs.size());
         List<ByteBuffer> bodies = new ArrayList<>();
         for (byte[] line = copy.readRow(); line != null; line = copy.readRow()) {
@@ -272,36 +314,43 @@ final class GeneratedColumns {
     }
 
     private String formatLiteral(int number, @Nullable String text) {
-        return (text == null ? "NULL" : "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'") + "::"
-                + getColumn(number).type;
+        String literal = SourceConnection.quoteLiteral(text);
+        // A name must be resolved at execution, under the search path that printed it.
+        return (ObjectNames.hasNames(table, number)
+                        ? "(SELECT %s::text WHERE %s)".formatted(literal, ObjectNames.SET_SEARCH_PATH)
+                        : literal)
+                + "::" + getColumn(number).type;
     }
 
-    /** With {@code evaluatesSuperseded}, an evaluation replaces a later stored value, unless it misses a current row's value. */
-    private String formatQuery(String rows, boolean evaluatesSuperseded) {
+    /** In the columns {@code evaluatedNumbers}, an evaluation replaces a later stored value, unless it misses a current row's value. */
+    private String formatQuery(String rows, Set<Integer> evaluatedNumbers) {
         StringJoiner items = new StringJoiner(", ");
         StringJoiner inputs = new StringJoiner(", ").add("column1 AS \".number\"");
         int position = 1;
+        StringJoiner exactConditions = new StringJoiner(" AND ");
         for (PublishedColumn output : outputs) {
             Column column = getColumn(output.number());
             inputs.add("column%1$d AS \".%1$d\"".formatted(++position));
-            items.add(
-                    column.isRead
-                            ? evaluatesSuperseded
-                                    ? "CASE WHEN \".exact\" THEN c.\".stored %d\" ELSE (%s)::%s END"
-                                            .formatted(output.number(), column.expressions.getFirst(), column.type)
-                                    : "c.\".stored %d\"".formatted(output.number())
-                            : "CASE WHEN \".%d\" THEN (%s)::%s END"
-                                    .formatted(position, column.expressions.getFirst(), column.type));
+            String evaluation = "(%s)::%s".formatted(column.expressions.getFirst(), column.type);
+            String stored = "c.\".stored %d\"".formatted(output.number());
+            String isExact = "coalesce(c.\".exact %d\", false)".formatted(output.number());
+            if (evaluatedNumbers.contains(output.number())) {
+                items.add("CASE WHEN %s THEN %s ELSE %s END".formatted(isExact, stored, evaluation));
+                exactConditions.add("(%s OR \".complete\" AND bool_and(c.\".reproduced %d\") OVER () IS NOT FALSE)"
+                        .formatted(isExact, output.number()));
+            } else if (column.isRead) {
+                items.add(stored);
+                exactConditions.add(isExact);
+            } else {
+                items.add("CASE WHEN \".%d\" THEN %s END".formatted(position, evaluation));
+            }
         }
         for (int number : inputNumbers) {
             inputs.add(
                     "column%d%s AS %s".formatted(++position, getColumn(number).collateClause, getColumn(number).name));
         }
         if (readsOutputs) {
-            items.add(
-                    evaluatesSuperseded
-                            ? "(coalesce(\".exact\", false) OR \".complete\") AND coalesce(\".reproduced\", true)"
-                            : "coalesce(\".exact\", false)");
+            items.add(exactConditions.toString());
             for (String name : List.of("xid", "tableoid", "complete")) {
                 inputs.add("column%d AS \".%s\"".formatted(++position, name));
             }
@@ -309,27 +358,31 @@ final class GeneratedColumns {
                 inputs.add("column%d AS \".key %d\"".formatted(++position, key.number()));
             }
         }
-        return "COPY (SELECT %s FROM (SELECT %s FROM (VALUES %s) v) i %s ORDER BY \".number\") TO STDOUT"
-                .formatted(items, inputs, rows, readsOutputs ? formatCurrentRowJoin(evaluatesSuperseded) : "");
+        return "SELECT %s FROM (SELECT %s FROM (VALUES %s) v) i %s WHERE %s ORDER BY \".number\""
+                .formatted(
+                        items,
+                        inputs,
+                        rows,
+                        readsOutputs ? formatCurrentRowJoin(evaluatedNumbers) : "",
+                        usesObjectNames() ? ObjectNames.SET_SEARCH_PATH : "true");
     }
 
     /** The stored values are exact if the change's transaction wrote the row, or if the row still has the change's inputs. */
-    private String formatCurrentRowJoin(boolean checksEvaluation) {
-        StringJoiner sameValues = new StringJoiner(" AND ");
+    private String formatCurrentRowJoin(Set<Integer> evaluatedNumbers) {
         StringJoiner items = new StringJoiner(", ");
-        StringJoiner sameInputs = new StringJoiner(" AND ").add("i.\".complete\"");
         for (PublishedColumn output : outputs) {
             Column column = getColumn(output.number());
             if (column.isRead) {
-                items.add("t.%s AS \".stored %d\"".formatted(column.name, output.number()));
-                sameValues.add("ROW(t.%s::%3$s)::text = ROW((%s)::%3$s)::text"
-                        .formatted(column.name, column.expressions.getFirst(), column.type));
+                StringJoiner sameInputs = new StringJoiner(" AND ").add("i.\".complete\"");
                 column.inputNumbers.forEach(number ->
                         sameInputs.add("ROW(t.%1$s)::text = ROW(i.%1$s)::text".formatted(getColumn(number).name)));
+                items.add("t.%s AS \".stored %d\"".formatted(column.name, output.number()));
+                items.add("t.xmin::text = i.\".xid\" OR (%s) AS \".exact %d\"".formatted(sameInputs, output.number()));
             }
-        }
-        if (checksEvaluation) {
-            items.add("(%s) AS \".reproduced\"".formatted(sameValues));
+            if (evaluatedNumbers.contains(output.number())) {
+                items.add("ROW(t.%s::%3$s)::text = ROW((%s)::%3$s)::text AS \".reproduced %4$d\""
+                        .formatted(column.name, column.expressions.getFirst(), column.type, output.number()));
+            }
         }
         StringJoiner conditions = new StringJoiner(" AND ");
         for (PublishedColumn key : table.listKeyColumns()) {
@@ -338,8 +391,8 @@ final class GeneratedColumns {
         if (table.hierarchy().hasMemberKeys()) {
             conditions.add("t.tableoid = i.\".tableoid\"");
         }
-        return "LEFT JOIN LATERAL (SELECT %s, t.xmin::text = i.\".xid\" OR (%s) AS \".exact\" FROM %s t WHERE %s LIMIT 1) c ON true"
-                .formatted(items, sameInputs, table.formatRelation(), conditions);
+        return "LEFT JOIN LATERAL (SELECT %s FROM %s t WHERE %s LIMIT 1) c ON true"
+                .formatted(items, table.formatRelation(), conditions);
     }
 
     private boolean isUnchanged(int number) {

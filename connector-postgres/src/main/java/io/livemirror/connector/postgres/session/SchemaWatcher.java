@@ -4,18 +4,23 @@ import io.livemirror.connector.postgres.schema.MemberSizes;
 import io.livemirror.connector.postgres.source.ColumnHistory;
 import io.livemirror.connector.postgres.source.DdlLocks;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.TransientMemberDetector;
 import io.livemirror.connector.postgres.source.XidSnapshot;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +38,15 @@ final class SchemaWatcher {
     private final SessionScope scope;
     /** Reads are serialized on this connection's monitor and numbered, so that an older one never undoes a newer one. */
     private final SourceConnection connection;
+
+    private final PublicationReader reader;
+    private final TransientMemberDetector memberDetector;
+
+    /** What the readings have detected since the log's last batch. */
+    private final Queue<TransientMemberDetector.Detection> detections = new ConcurrentLinkedQueue<>();
+
+    /** The tables of the last reading that the stream has passed. */
+    private List<PublishedTable> passedTables = List.of();
 
     private volatile int awaitedXid;
     /** A position after the last reading that differed from the one before it. */
@@ -57,11 +71,18 @@ final class SchemaWatcher {
 
     private record Reading(long number, Publication publication) {}
 
-    SchemaWatcher(ConnectorContext context, FollowedTables tables, SessionScope scope, SourceConnection connection) {
+    SchemaWatcher(
+            ConnectorContext context,
+            FollowedTables tables,
+            SessionScope scope,
+            SourceConnection connection,
+            PublicationReader reader) {
         this.context = context;
         this.tables = tables;
         this.scope = scope;
         this.connection = connection;
+        this.reader = reader;
+        memberDetector = new TransientMemberDetector(context.slot().name(), tables.getRemovedLinkCount());
     }
 
     /** Follows any DDL so far, in a transaction of its own. The stream continues while the catalog is read. */
@@ -80,6 +101,15 @@ final class SchemaWatcher {
     /** Returns the reading that the mappings come from. The caller holds the lock. */
     Publication getAppliedPublication() {
         return Objects.requireNonNull(applied).publication;
+    }
+
+    /** Returns whether the column {@code number} was gone at a reading that the stream has passed. The caller holds the lock. */
+    boolean hasPassedDrop(int tableOid, int number) {
+        return passedTables.stream()
+                .anyMatch(table -> table.oid() == tableOid
+                        && number <= table.maxColumnNumber()
+                        && table.findColumn(number) == null
+                        && table.unpublishedNames().isEmpty());
     }
 
     ColumnHistory readColumnHistory(int tableOid) throws SQLException {
@@ -112,6 +142,11 @@ final class SchemaWatcher {
             if (!tables.isGuardedAgainst(publication)) {
                 tables.guardTables(publication, measureMembers(publication));
             }
+            while (!detections.isEmpty()) {
+                TransientMemberDetector.Detection detection = detections.remove();
+                tables.guardParents(detection.parentOids(), detection.untilMicros());
+            }
+            tables.setRemovedLinkCount(publication.version().removedLinkCount());
         } catch (SQLException | InterruptedException | RuntimeException failure) {
             scope.endScope(failure);
             throw new CancellationException("the session has ended with the failure of a catalog reading");
@@ -119,13 +154,13 @@ final class SchemaWatcher {
     }
 
     /** Waits until new snapshots of {@code reader} include the committed transactions {@code xids}. */
-    void waitUntilVisible(Set<Integer> xids, SourceConnection reader) throws SQLException, InterruptedException {
-        XidSnapshot snapshot = XidSnapshot.read(reader);
+    void waitUntilVisible(Set<Integer> xids, SourceConnection session) throws SQLException, InterruptedException {
+        XidSnapshot snapshot = XidSnapshot.read(session);
         for (int xid : xids) {
             while (!snapshot.includesTransaction(xid)) {
                 awaitedXid = xid;
                 scope.sleepNanos(VISIBILITY_POLL_NANOS);
-                snapshot = XidSnapshot.read(reader);
+                snapshot = XidSnapshot.read(session);
             }
         }
         awaitedXid = 0;
@@ -208,12 +243,8 @@ final class SchemaWatcher {
 
     private Reading readPublication() throws SQLException {
         synchronized (connection) {
-            latest = new Reading(
-                    ++readCount,
-                    Publication.readAgain(
-                            connection,
-                            context.options().publicationName(),
-                            latest == null ? null : latest.publication));
+            latest = new Reading(++readCount, reader.readPublication());
+            detections.addAll(memberDetector.detectMembers(connection, latest.publication));
             return latest;
         }
     }
@@ -234,6 +265,9 @@ final class SchemaWatcher {
                 && !tables.needsReconciliation()
                 && catalogVersion == appliedCatalogVersion;
         boolean isStreamCurrent = tables.getStreamLsn() >= changeLsn;
+        if (isStreamCurrent && applied != null) {
+            passedTables = applied.publication.tables();
+        }
         if (applied == null || !applied.publication.tables().equals(reading.publication.tables())) {
             changeLsn = readLsn();
         }
@@ -250,15 +284,27 @@ final class SchemaWatcher {
 
     /** ATTACH PARTITION adds rows without sending them, and TRUNCATE can remove them so. A file without a page has none. */
     private MemberSizes measureMembers(Publication publication) throws SQLException {
-        Map<Integer, Map<Long, Long>> knownFileNodes = tables.getFileNodesByOid();
+        Map<Integer, PublishedTable> knownTables = tables.getSourceTablesByOid();
+        Set<Integer> outdatedNameOids = new HashSet<>();
         Set<Long> emptyOids = new HashSet<>();
         synchronized (connection) {
+            for (PublishedTable table : publication.tables()) {
+                long[] oids = ObjectNames.listChangedOids(knownTables.getOrDefault(table.oid(), table), table);
+                // A change finds no mirrored row by a key whose text has changed, so the source's rows prove nothing
+                // then.
+                if (oids.length > 0
+                        && (table.listKeyColumns().stream().anyMatch(key -> ObjectNames.hasNames(table, key.number()))
+                                || ObjectNames.mayNameObjects(connection, table, oids))) {
+                    outdatedNameOids.add(table.oid());
+                }
+            }
             long lsn = readLsn();
             long micros = HeartbeatEmitter.readClockMicros(connection);
             connection.execute("BEGIN; SET LOCAL lock_timeout = '100ms'");
             try {
                 for (PublishedTable table : publication.tables()) {
-                    Map<Long, Long> known = knownFileNodes.getOrDefault(table.oid(), table.fileNodes());
+                    Map<Long, Long> known =
+                            knownTables.getOrDefault(table.oid(), table).fileNodes();
                     for (long oid : table.hierarchy().members().keySet()) {
                         if (!Objects.equals(known.get(oid), table.fileNodes().get(oid))
                                 && connection
@@ -274,7 +320,7 @@ final class SchemaWatcher {
                 }
             }
             connection.execute("ROLLBACK");
-            return new MemberSizes(emptyOids, lsn, micros);
+            return new MemberSizes(emptyOids, outdatedNameOids, lsn, micros);
         }
     }
 }

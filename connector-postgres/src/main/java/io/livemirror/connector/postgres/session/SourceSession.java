@@ -133,7 +133,7 @@ public final class SourceSession {
         stream = start.stream();
         FollowedTables followed = new FollowedTables(
                 context, log, start.identity(), ServerIdentity.readStartMicros(control), start.state());
-        SchemaWatcher watcher = new SchemaWatcher(context, followed, scope, control);
+        SchemaWatcher watcher = new SchemaWatcher(context, followed, scope, control, start.reader());
         log.setBatchGuard(watcher::guardBatch);
         // The first position, and the start of every new table's load, precede the first heartbeat.
         log.commit(start.position());
@@ -150,7 +150,9 @@ public final class SourceSession {
         streamOpened.countDown();
         scope.startThread(context.formatThreadName("catalog"), () -> watchSource(watcher, log, firstLsn));
         scope.startThread(context.formatThreadName("ranges"), new RangeDeleter(context, followed, scope)::deleteRanges);
-        scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed));
+        scope.startThread(
+                context.formatThreadName("loads"),
+                () -> loadTables(followed, start.reader().getName()));
         new StreamApplier(context, followed, watcher, scope, start.stream()).applyStream();
     }
 
@@ -209,10 +211,11 @@ public final class SourceSession {
         }
     }
 
-    private void loadTables(FollowedTables followed) throws SQLException, IOException, InterruptedException {
+    private void loadTables(FollowedTables followed, String publicationName)
+            throws SQLException, IOException, InterruptedException {
         while (true) {
             if (followed.getUnloadedCount() > 0) {
-                followed.runLocked(scope, () -> load = startLoad(followed));
+                followed.runLocked(scope, () -> load = startLoad(followed, publicationName));
             }
             TableLoad started = load;
             if (started == null) {
@@ -224,14 +227,14 @@ public final class SourceSession {
         }
     }
 
-    private @Nullable TableLoad startLoad(FollowedTables followed) throws IOException {
+    private @Nullable TableLoad startLoad(FollowedTables followed, String publicationName) throws IOException {
         FollowedTable table = followed.findTableToLoad();
         if (table == null || table.schema == null) {
             return null;
         }
         // An earlier leader's attempt can have left rows.
         followed.log.getTransaction().beginLoad(table.schema);
-        table.load = new TableLoad(context, followed, scope, table);
+        table.load = new TableLoad(context, followed, scope, table, publicationName);
         return table.load;
     }
 

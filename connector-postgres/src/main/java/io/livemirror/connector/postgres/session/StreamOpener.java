@@ -19,7 +19,9 @@ import io.livemirror.connector.postgres.source.StreamPacer;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +37,12 @@ final class StreamOpener {
     private static final long NO_LSN = 0;
 
     /** A stream, and the position and the state that precede its first message. {@code identity} is the server's now. */
-    record Start(ReplicationStream stream, SenderPosition position, MappingState state, ServerIdentity identity) {}
+    record Start(
+            ReplicationStream stream,
+            SenderPosition position,
+            MappingState state,
+            ServerIdentity identity,
+            PublicationReader reader) {}
 
     private final ConnectorContext context;
     private final SessionScope scope;
@@ -47,6 +54,9 @@ final class StreamOpener {
 
     /** The last reading, or null if it failed. */
     private @Nullable Publication publication;
+
+    /** Null until the saved state is known. */
+    private @Nullable PublicationReader reader;
 
     StreamOpener(ConnectorContext context, SessionScope scope, LogWriter log, SourceConnection control)
             throws SQLException {
@@ -75,7 +85,13 @@ final class StreamOpener {
         if (state != null && state.identity().slotGeneration() > slot.generation()) {
             throw new CancellationException("this node has not yet loaded the catalog version that reloads the source");
         }
-        if (state != null && state.identity().slotGeneration() == slot.generation() && saved.offset() != NO_LSN) {
+        // RELOAD can have moved the source to another database, whose OIDs are unrelated.
+        boolean hasSameSlot = state != null && state.identity().slotGeneration() == slot.generation();
+        reader = new PublicationReader(
+                control,
+                context.options().publicationName(),
+                state != null && hasSameSlot ? state.tables().values() : List.of());
+        if (state != null && hasSameSlot && saved.offset() != NO_LSN) {
             SourceConnection replication = connect(Purpose.REPLICATION);
             ServerIdentity identity = ServerIdentity.read(replication, slot);
             ReplicationStream stream = resumeStream(replication, state.identity(), saved);
@@ -88,7 +104,8 @@ final class StreamOpener {
                         stream,
                         new SenderPosition(saved.offset(), context.store().upgradeState(state, saved.stateId())),
                         state,
-                        identity);
+                        identity,
+                        reader);
             }
             replication.close();
         }
@@ -108,7 +125,7 @@ final class StreamOpener {
         if (isStateLost) {
             emptyUnmappedTables(mappings);
         }
-        return new Start(startStream(replication, startLsn), position, state, state.identity());
+        return new Start(startStream(replication, startLsn), position, state, state.identity(), reader);
     }
 
     /** A state can be damaged, and a restored checkpoint can name one that was deleted since. Only a reload continues then. */
@@ -214,7 +231,7 @@ final class StreamOpener {
 
     private boolean checkPublication() throws SQLException {
         try {
-            publication = Publication.readAgain(control, context.options().publicationName(), publication);
+            publication = Objects.requireNonNull(reader).readPublication();
             publicationProblem = null;
             return true;
         } catch (LivemirrorException exception) {
@@ -229,7 +246,8 @@ final class StreamOpener {
         slot.terminateSender(control);
         LockWatchdog.terminateReaders(control, slot.getLockKey());
 
-        return new ReplicationStream(replication, slot, context.options().publicationName(), startLsn, pacer);
+        return new ReplicationStream(
+                replication, slot, Objects.requireNonNull(reader).getName(), startLsn, pacer);
     }
 
     private SourceConnection connect(Purpose purpose) throws SQLException {

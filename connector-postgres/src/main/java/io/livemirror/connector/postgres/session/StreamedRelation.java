@@ -13,8 +13,10 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -77,6 +79,30 @@ final class StreamedRelation {
             }
         }
         isChecked = true;
+    }
+
+    /** Returns, by table OID and {@code attnum}, the names that the message shows for columns and that no reading saw. */
+    Map<Integer, Map<Integer, String>> findTransientNames(FollowedTables tables, SchemaWatcher watcher, int xid)
+            throws SQLException {
+        Map<Integer, Map<Integer, String>> namesByOid = new HashMap<>();
+        for (Target target : getTargets(tables)) {
+            TableMapping mapping = target.table.mapping;
+            PublishedTable source = mapping.source();
+            // A member has column numbers of its own.
+            if (target.decoder == null && source.oid() == oid) {
+                namesByOid.put(
+                        oid,
+                        watcher.readColumnHistory(oid)
+                                .mapFormerNames(
+                                        source,
+                                        shape,
+                                        xid,
+                                        number -> mapping.isDroppedBeforeLayouts(number)
+                                                || watcher.hasPassedDrop(oid, number)));
+            }
+        }
+        namesByOid.values().removeIf(Map::isEmpty);
+        return namesByOid;
     }
 
     /** Returns whether the mappings know each enum label of a change. See {@link EnumLabelChecker}. */

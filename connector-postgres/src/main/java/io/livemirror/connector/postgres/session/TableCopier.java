@@ -5,6 +5,7 @@ import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.CopyStream;
 import io.livemirror.connector.postgres.source.LockWatchdog;
+import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
@@ -129,6 +130,7 @@ final class TableCopier {
                 }
             }
             insertRows(rows.subList(0, rowCount));
+            connection.execute(ObjectNames.RESTORE_SEARCH_PATH);
             finishedRangeCount.incrementAndGet();
         }
     }

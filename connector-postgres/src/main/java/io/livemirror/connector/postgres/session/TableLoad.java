@@ -37,6 +37,7 @@ final class TableLoad {
     private final SessionScope sessionScope;
     private final FollowedTable table;
     private final PublishedTable source;
+    private final String publicationName;
     private final TableSchema schema;
     private final SessionScope scope = new SessionScope();
     private final ChangeSpool spool;
@@ -46,12 +47,18 @@ final class TableLoad {
     private boolean isComplete;
 
     /** The caller holds the lock, and makes this the table's load. */
-    TableLoad(ConnectorContext context, FollowedTables tables, SessionScope sessionScope, FollowedTable table)
+    TableLoad(
+            ConnectorContext context,
+            FollowedTables tables,
+            SessionScope sessionScope,
+            FollowedTable table,
+            String publicationName)
             throws IOException {
         this.context = context;
         this.tables = tables;
         this.sessionScope = sessionScope;
         this.table = table;
+        this.publicationName = publicationName;
         source = table.mapping.source();
         schema = Objects.requireNonNull(table.schema);
         spool = new ChangeSpool(context.spoolDirectory());
@@ -104,7 +111,7 @@ final class TableLoad {
                 connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + source.formatRelation()
                         + " IN ACCESS SHARE MODE");
                 snapshot = XidSnapshot.read(connection);
-                if (!Publication.hasTable(connection, context.options().publicationName(), source)) {
+                if (!Publication.hasTable(connection, publicationName, source)) {
                     throw new LivemirrorException(
                             SqlState.SERIALIZATION_FAILURE,
                             "its definition changed as its load began, so the load will restart");

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * @param startMicros the source's time before the snapshot
  * @param endMicros the source's time after the snapshot
  * @param lsn a WAL position after the snapshot, or 0 on a standby
+ * @param removedLinkCount the deleted rows of {@code pg_inherits} in the server's statistics, which lag by up to 10 s
  */
 public record CatalogVersion(
         XidSnapshot snapshot,
@@ -20,7 +21,8 @@ public record CatalogVersion(
         String settingsVersion,
         long startMicros,
         long endMicros,
-        long lsn) {
+        long lsn,
+        long removedLinkCount) {
     private static final String TEMPORARY_TABLES = "(SELECT oid FROM temporary_tables)";
     private static final String TEMPORARY_SCHEMAS = "(SELECT oid FROM temporary_schemas)";
 
@@ -36,6 +38,9 @@ public record CatalogVersion(
                     "pg_inherits",
                     "pg_namespace",
                     "pg_ts_config",
+                    "pg_ts_dict WHERE oid >= 16384",
+                    "pg_operator WHERE oid >= 16384",
+                    "pg_collation WHERE oid >= 16384",
                     "pg_publication",
                     "pg_publication_rel",
                     "pg_publication_namespace")
@@ -49,7 +54,7 @@ public record CatalogVersion(
                            pg_conf_load_time(),
                            CASE WHEN pg_current_snapshot()::text = ? THEN ? ELSE
                                concat_ws(' ', (SELECT sum(hashtext(oid || rolname::text)) FROM pg_roles),
-                    """, ") END"));
+                    """, ") END, pg_stat_get_tuples_deleted('pg_inherits'::regclass)"));
 
     public static CatalogVersion read(SourceConnection connection) throws SQLException {
         return read(connection, "", "");
@@ -76,7 +81,8 @@ public record CatalogVersion(
                                 row.getString(5),
                                 row.getLong(2),
                                 row.getLong(3),
-                                ReplicationSlot.parseLsn(row.getString(4))),
+                                ReplicationSlot.parseLsn(row.getString(4)),
+                                row.getLong(7)),
                         knownSnapshot,
                         knownChecksum)
                 .getFirst();

@@ -1,8 +1,12 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.postgres.decode.RowShape;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** The command that last altered or dropped each column of a table, as its {@code pg_attribute} row records it. */
@@ -51,5 +55,37 @@ public final class ColumnHistory {
                 && drop.hasCommandId
                 && last.hasCommandId
                 && last.commandId - drop.commandId < MIN_NAME_REUSE_COMMAND_COUNT;
+    }
+
+    /**
+     * Returns, by {@code attnum}, the other names that columns of {@code table} provably had in a change of transaction
+     * {@code xid}. Positions in {@code shape} identify columns up to the first dropped one that can still have existed.
+     */
+    public Map<Integer, String> mapFormerNames(
+            PublishedTable table, RowShape shape, int xid, IntPredicate wasDroppedEarlier) {
+        Map<Integer, String> names = new HashMap<>();
+        Iterator<RowShape.Column> streamed = shape.columns().iterator();
+        for (int number = 1; number <= table.maxColumnNumber() && streamed.hasNext(); number++) {
+            PublishedColumn column = table.findColumn(number);
+            if (column == null && !wasDroppedEarlier.test(number) && !isDroppedByFirstCommand(number, xid)) {
+                break;
+            }
+            if (column != null && !column.isComputed()) {
+                String name = streamed.next().name();
+                if (!name.equals(column.name())) {
+                    names.put(number, name);
+                }
+            }
+        }
+        return names;
+    }
+
+    private boolean isDroppedByFirstCommand(int number, int xid) {
+        Command command = commandsByNumber.get(number);
+        return command != null
+                && command.isDrop
+                && (int) command.xid == xid
+                && command.hasCommandId
+                && command.commandId == 0;
     }
 }

@@ -120,14 +120,16 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                    base_modifier, attcollation::int4,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
                         WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels,
-                   CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace THEN ARRAY(
+                   CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace OR y.typname ~ '^_?reg' THEN ARRAY(
                         WITH RECURSIVE contained(oid) AS (
                             SELECT y.oid
                             UNION
                             SELECT part.oid FROM contained JOIN pg_type t ON t.oid = contained.oid CROSS JOIN LATERAL (
                                 SELECT t.typelem UNION ALL SELECT t.typbasetype
                                 UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = t.typrelid AND f.attnum > 0
-                                UNION ALL SELECT r.rngsubtype FROM pg_range r WHERE t.oid IN (r.rngtypid, r.rngmultitypid)) part(oid))
+                                UNION ALL SELECT r.rngsubtype FROM pg_range r WHERE t.oid IN (r.rngtypid, r.rngmultitypid)) part(oid)),
+                        naming AS (SELECT typname FROM contained JOIN pg_type USING (oid)
+                                   WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^reg')
                         SELECT 'enum value ' || e.oid || ':' || e.xmin FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
                         UNION ALL
                         SELECT 'nested enum ' || e.enumtypid || ':' || count(*) FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
@@ -135,17 +137,23 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                         UNION ALL
                         SELECT 'composite type ' || t.oid || ':' || string_agg(f.attisdropped::text, ',' ORDER BY f.attnum)
                         FROM contained JOIN pg_type t ON t.oid = contained.oid
-                        JOIN pg_attribute f ON f.attrelid = t.typrelid AND f.attnum > 0 GROUP BY t.oid)
-                   WHEN y.typname ~ '^_?reg' THEN ARRAY(
+                        JOIN pg_attribute f ON f.attrelid = t.typrelid AND f.attnum > 0 GROUP BY t.oid
+                        UNION ALL
+                        SELECT 'object names in column ' || attnum || CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace THEN ':nested'
+                               WHEN y.typelem = 0 THEN ':scalar' ELSE ':array' END WHERE EXISTS (TABLE naming)
+                        UNION ALL
                         SELECT 'name of object ' || oid || ':' || name FROM (
                             SELECT 'class', oid, oid::regclass::text FROM pg_class WHERE relpersistence <> 't' AND relkind <> 't'
                             UNION ALL SELECT 'proc', oid, oid::regprocedure::text FROM pg_proc
                             UNION ALL SELECT 'type', oid, oid::regtype::text FROM pg_type WHERE NOT pg_is_other_temp_schema(typnamespace)
                             UNION ALL SELECT 'namespace', oid, nspname::text FROM pg_namespace
                             UNION ALL SELECT 'role', oid, rolname::text FROM pg_roles
+                            UNION ALL SELECT 'oper', oid, oid::regoperator::text FROM pg_operator
+                            UNION ALL SELECT 'collation', oid, oid::regcollation::text FROM pg_collation
+                            UNION ALL SELECT 'dictionary', oid, oid::regdictionary::text FROM pg_ts_dict
                             UNION ALL SELECT 'config', oid, oid::regconfig::text FROM pg_ts_config) named(kind, oid, name)
-                        WHERE oid >= 16384 AND y.typname ~ kind) END AS versions
-            FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' ORDER BY 1, 2""";
+                        WHERE oid >= 16384 AND EXISTS (TABLE naming) AND (SELECT string_agg(typname, ' ') FROM naming) ~ kind) END AS versions
+            FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' WHERE %s ORDER BY 1, 2""".formatted(ObjectNames.SET_SEARCH_PATH);
 
     /** Returns whether the connection's open REPEATABLE READ transaction sees exactly the definition {@code table}. */
     public static boolean hasTable(SourceConnection connection, String name, PublishedTable table) throws SQLException {
@@ -167,6 +175,10 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
         connection.queryRows(
                 COLUMNS_QUERY,
                 row -> {
+                    // Reading a column can run further queries.
+                    if (row.isFirst()) {
+                        connection.execute(ObjectNames.RESTORE_SEARCH_PATH);
+                    }
                     int oid = row.getInt("attrelid");
                     String expressionOid = row.getString("expression_oid");
                     Map<String, String> versions = versionsByOid.computeIfAbsent(oid, _ -> new HashMap<>());
@@ -184,6 +196,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                 },
                 oids,
                 name);
+        connection.execute(ObjectNames.RESTORE_SEARCH_PATH);
         Map<Integer, PublishedTable> relations = new HashMap<>();
         List<PublishedTable> roots = new ArrayList<>();
         List<PublishedTable> partitions = new ArrayList<>();

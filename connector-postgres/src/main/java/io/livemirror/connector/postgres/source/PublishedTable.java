@@ -58,9 +58,13 @@ public record PublishedTable(
         return BindingRegistry.formatName(schemaName, name);
     }
 
+    public boolean isParent() {
+        return isPartitioned || !hierarchy.members().isEmpty();
+    }
+
     /** Returns the table for FROM or LOCK. */
     public String formatRelation() {
-        return (isPartitioned || !hierarchy.members().isEmpty() ? "" : "ONLY ") + formatName();
+        return (isParent() ? "" : "ONLY ") + formatName();
     }
 
     public @Nullable PublishedColumn findColumn(int number) {
@@ -75,6 +79,10 @@ public record PublishedTable(
                 .flatMap(keyName ->
                         columns.stream().filter(column -> column.name().equals(keyName)))
                 .toList();
+    }
+
+    public long getPublicationOid() {
+        return Long.parseLong(membership.substring(0, membership.indexOf(':')));
     }
 
     public boolean hasPublishedKey() {
@@ -131,7 +139,10 @@ public record PublishedTable(
         return formatQuery(connection, columns);
     }
 
-    /** Returns a query of {@code selected} in the published rows, to which {@code AND condition} can be appended. */
+    /**
+     * Returns a query of {@code selected} in the published rows, to which {@code AND condition} can be appended. It can
+     * contain {@link ObjectNames#SET_SEARCH_PATH}.
+     */
     public String formatQuery(SourceConnection connection, List<PublishedColumn> selected) throws SQLException {
         String ownOid = Integer.toUnsignedString(oid);
         String filter = readFilter(connection, rowFilterOid);
@@ -142,11 +153,14 @@ public record PublishedTable(
                 conditions.add("tableoid <> " + member.oid() + " OR " + readFilter(connection, member.rowFilterOid()));
             }
         }
-        if (isPartitioned || !hierarchy.members().isEmpty()) {
+        if (isParent()) {
             // A query includes the members that were attached after its snapshot.
             conditions.add(fileNodes.keySet().stream()
                     .map(String::valueOf)
                     .collect(Collectors.joining(",", "tableoid = ANY ('{", "}')")));
+        }
+        if (selected.stream().anyMatch(column -> ObjectNames.hasNames(this, column.number()))) {
+            conditions.add(ObjectNames.SET_SEARCH_PATH);
         }
         String memberKey =
                 hierarchy.hasMemberKeys() ? "CASE tableoid WHEN " + ownOid + " THEN 0 ELSE tableoid::int8 END" : "0";

@@ -76,6 +76,8 @@ public final class ReplicationStream {
         if (transcoder != null) {
             replication.execute("SET client_encoding = " + encoding);
         }
+        // No SQL follows on this connection, so the search path only decides how a regclass is printed.
+        replication.execute("SET search_path = public");
         copy = replication.startCopy(
                 "START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')"
                         .formatted(

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.core.BaseConnection;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,10 @@ public final class SourceConnection implements AutoCloseable {
 
     public static String quoteName(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    public static String quoteLiteral(@Nullable String text) {
+        return text == null ? "NULL" : "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
     }
 
     public int getMajorVersion() throws SQLException {
@@ -75,6 +80,21 @@ public final class SourceConnection implements AutoCloseable {
                 }
             }
             return rows;
+        }
+    }
+
+    /** Runs several statements in one round trip, and returns the value of the only one that has a row. */
+    public String queryScript(String script) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            boolean hasRows = statement.execute(script);
+            while (!hasRows && statement.getUpdateCount() >= 0) {
+                hasRows = statement.getMoreResults();
+            }
+            try (ResultSet result = statement.getResultSet()) {
+                result.next();
+                return String.valueOf(result.getString(1));
+            }
         }
     }
 
