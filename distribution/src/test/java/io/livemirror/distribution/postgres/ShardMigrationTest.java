@@ -167,6 +167,26 @@ class ShardMigrationTest extends TwoShardTestBase {
     }
 
     @Test
+    void exchangeOfNamesGivesNoRoleTheDataOfAnotherTableOrColumn() throws Exception {
+        executeOnShards(
+                "CREATE TABLE secret (id int PRIMARY KEY); INSERT INTO secret VALUES (7); ALTER TABLE item ADD salary int");
+        waitForLoads();
+        cluster.execute("""
+            CREATE VIEW people AS TABLE person; CREATE ROLE clerk; CREATE ROLE auditor;
+            GRANT SELECT ON person, people TO clerk; GRANT SELECT (id, amount) ON item TO clerk;
+            GRANT SELECT ON person, people, secret TO auditor; GRANT SELECT (id, amount, salary) ON item TO auditor""");
+        shard.execute("""
+            ALTER TABLE person RENAME TO spare; ALTER TABLE secret RENAME TO person; ALTER TABLE spare RENAME TO secret;
+            ALTER TABLE item RENAME amount TO spare; ALTER TABLE item RENAME salary TO amount; ALTER TABLE item RENAME spare TO salary""");
+        assertEqualAfterLoad(shard, "TABLE person");
+        String query = """
+            SELECT has_table_privilege('%1$s', 'person', 'SELECT'), has_table_privilege('%1$s', 'people', 'SELECT'),
+                   has_column_privilege('%1$s', 'item', 'amount', 'SELECT'), has_column_privilege('%1$s', 'item', 'id', 'SELECT')""";
+        assertThat(queryShards(query.formatted("clerk"))).containsExactly("f|f|f|t");
+        assertThat(queryShards(query.formatted("auditor"))).containsExactly("t|t|t|t");
+    }
+
+    @Test
     void recreatedTableIsNeverEmpty() throws Exception {
         try (Connection connection = cluster.connect(1)) {
             runWithoutLoads(() -> {

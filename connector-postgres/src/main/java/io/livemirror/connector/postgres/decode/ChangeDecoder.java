@@ -5,6 +5,8 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Adds one table's Insert, Update and Delete messages to a batch
@@ -20,15 +22,22 @@ public final class ChangeDecoder {
     private final TextTuple generatedTuple;
     private final int memberColumnIndex;
     private final long memberKey;
+    private final List<Integer> keyIndexes;
 
     /**
      * Creates the decoder of one relation's changes to one mirrored table.
      *
      * @param generatedConverter converts a further tuple after each new row, if it has any columns
      * @param memberColumnIndex the column that is set to {@code memberKey}, or -1
+     * @param keyIndexes the indexes of the source's key columns in a tuple
      */
     public ChangeDecoder(
-            RowConverter converter, RowConverter generatedConverter, int memberColumnIndex, long memberKey) {
+            RowConverter converter,
+            RowConverter generatedConverter,
+            int memberColumnIndex,
+            long memberKey,
+            List<Integer> keyIndexes) {
+        this.keyIndexes = keyIndexes;
         this.generatedConverter = generatedConverter;
         this.memberColumnIndex = memberColumnIndex;
         this.memberKey = memberKey;
@@ -42,7 +51,32 @@ public final class ChangeDecoder {
 
     /** {@code body} is the part of the message after the relation's OID. A change that throws adds nothing. */
     public void decodeChange(byte type, ByteBuffer body, ChangeBatchBuilder batch) {
-        boolean hasOldTuple = TextTuple.readChange(type, body, oldTuple, newTuple);
+        addChange(type, TextTuple.readChange(type, body, oldTuple, newTuple), body, batch);
+    }
+
+    /** Decodes a change as if the table had only the keys {@code isIncluded}. An update can become a delete or an insert. */
+    public void decodeChange(byte type, ByteBuffer body, ChangeBatchBuilder batch, Predicate<List<String>> isIncluded) {
+        List<List<String>> keys = readKeys(type, body);
+        boolean includesOld = isIncluded.test(keys.getFirst());
+        boolean includesNew = isIncluded.test(keys.getLast());
+        if (includesOld || includesNew) {
+            addChange(
+                    includesOld == includesNew ? type : (byte) (includesOld ? 'D' : 'I'),
+                    TextTuple.readChange(type, body, oldTuple, newTuple),
+                    body,
+                    batch);
+        }
+    }
+
+    /** Returns the texts of the change's key before it and after it, without consuming {@code body}. */
+    public List<List<String>> readKeys(byte type, ByteBuffer body) {
+        boolean hasOldTuple = TextTuple.readChange(type, body.duplicate(), oldTuple, newTuple);
+        return List.of(
+                (hasOldTuple ? oldTuple : newTuple).readKey(keyIndexes),
+                (type == 'D' ? oldTuple : newTuple).readKey(keyIndexes));
+    }
+
+    private void addChange(byte type, boolean hasOldTuple, ByteBuffer body, ChangeBatchBuilder batch) {
         if (hasOldTuple) {
             converter.convertKey(oldTuple, key);
             setMemberKey(key);
@@ -84,7 +118,7 @@ public final class ChangeDecoder {
             if (length == TextTuple.UNCHANGED) {
                 throw new LivemirrorException(
                         SqlState.DATA_EXCEPTION,
-                        "a row entered the row filter without its large values; set REPLICA IDENTITY FULL");
+                        "a row entered the row filter without its large values, or the loaded part of its table; set REPLICA IDENTITY FULL");
             }
         }
     }

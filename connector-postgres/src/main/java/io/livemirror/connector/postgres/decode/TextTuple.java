@@ -5,6 +5,8 @@ import io.livemirror.core.error.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One row's values in PostgreSQL's text format, as slices of the message that carried them. Reusable. */
@@ -47,6 +49,13 @@ public final class TextTuple {
     /** Returns null for a NULL or an unchanged value. */
     public @Nullable String findText(int index) {
         return lengths[index] < 0 ? null : new String(data, starts[index], lengths[index], StandardCharsets.UTF_8);
+    }
+
+    /** The decoder rejects a change whose key lacks a value. */
+    public List<String> readKey(List<Integer> keyIndexes) {
+        return keyIndexes.stream()
+                .map(index -> Objects.requireNonNullElse(findText(index), ""))
+                .toList();
     }
 
     /** Returns the remaining bytes of {@code message}, followed by this tuple as TupleData. */

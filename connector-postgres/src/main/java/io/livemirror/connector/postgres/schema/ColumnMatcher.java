@@ -68,6 +68,22 @@ final class ColumnMatcher {
         return columnIds;
     }
 
+    /** Returns, by mirrored column, the one whose values replace those of a column that the source still has, unlike a backfill. */
+    Map<Integer, Integer> mapExchangedColumns() {
+        Set<Integer> survivingIds =
+                table.columns().stream().map(this::getPreviousId).collect(Collectors.toSet());
+        Map<Integer, Integer> fromIds = new HashMap<>();
+        for (PublishedColumn column : table.columns()) {
+            int columnId = columnIds.getOrDefault(column.number(), 0);
+            if (!getPreviousName(column).equals(column.name())
+                    && columnId != getPreviousId(column)
+                    && survivingIds.contains(columnId)) {
+                fromIds.put(columnId, getPreviousId(column));
+            }
+        }
+        return fromIds;
+    }
+
     /**
      * Adds to {@code fills} what the stored rows need to have the source's values in {@code target}. Returns false if
      * only a reload can give them those.

@@ -119,6 +119,13 @@ public final class PublicationReconciler {
                 .toList());
         tables.forEach(table -> claimTable(table, getPreviousTableId(table)));
         tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).forEach(this::claimByFormerName);
+        for (PublishedTable table : tables) {
+            int previousId = getPreviousTableId(table);
+            int tableId = tableIdsByOid.getOrDefault(table.oid(), previousId);
+            if (isRenamed(table) && tableId != previousId) {
+                GrantRevoker.restrictTable(editor, base, previousId, tableId);
+            }
+        }
         // Renames come first, because they free names.
         tables.sort(Comparator.comparing(table -> !tableIdsByOid.containsKey(table.oid())));
         tables.forEach(table -> results.put(table.formatName(), reconcileTable(table)));

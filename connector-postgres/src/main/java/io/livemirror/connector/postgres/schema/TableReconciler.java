@@ -166,6 +166,7 @@ final class TableReconciler {
             isLoaded = false;
         }
         updateMasks(isLoaded ? ranges : List.of());
+        GrantRevoker.restrictColumns(catalog, tableId, matcher.mapExchangedColumns());
         storeTable(isUnseen
                 || !fills.isEmpty()
                 || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));

@@ -121,7 +121,7 @@ final class ChangeRouter {
                 .toList()) {
             tables.recordChange(table);
             Set<Long> streamedOids = table.mapping.source().getStreamedOids();
-            if (table.load != null) {
+            if (table.load != null || table.prefix != null) {
                 // The load's lock keeps a TRUNCATE out while it copies, so this one is nearly always in its snapshot.
                 deliverChange(table, null, xid, (byte) 'T', NO_BODY);
             } else if (table.mapping.isLoaded() && oids.containsAll(streamedOids)) {
@@ -174,6 +174,9 @@ final class ChangeRouter {
     private void deliverChange(
             FollowedTable table, @Nullable ChangeDecoder decoder, int xid, byte type, ByteBuffer body)
             throws IOException, SQLException {
+        if (table.prefix != null) {
+            applyToPrefix(table, table.prefix, decoder, type, body);
+        }
         if (table.load != null) {
             table.load.deferChange(new ChangeSpool.Change(xid, decoder, type, body));
         } else if (table.mapping.isLoaded() && decoder == null) {
@@ -190,6 +193,53 @@ final class ChangeRouter {
                 tables.failTable(table, exception.getMessage());
             }
         }
+    }
+
+    private void applyToPrefix(
+            FollowedTable table, LoadedPrefix prefix, @Nullable ChangeDecoder decoder, byte type, ByteBuffer body)
+            throws SQLException {
+        if (decoder == null) {
+            tables.invalidateTable(table, "it was altered or truncated during its load");
+            return;
+        }
+        SourceConnection connection = getEvaluationConnection();
+        List<List<String>> keys = decoder.readKeys(type, body);
+        Set<List<String>> untestedKeys = prefix.hasTestedKeys(keys) ? Set.of() : listNextKeys(table, keys);
+        try {
+            if (!untestedKeys.isEmpty()) {
+                prefix.testKeys(connection, table.mapping.source(), untestedKeys);
+            }
+            decoder.decodeChange(type, body.duplicate(), tables.log.getTransaction(), prefix::containsKey);
+        } catch (SQLException | LivemirrorException failure) {
+            failAfterQuery(table, connection, failure);
+        }
+    }
+
+    /** Returns {@code firstKeys} and the keys of the table's next changes, so that one query compares them all. */
+    private Set<List<String>> listNextKeys(FollowedTable table, List<List<String>> firstKeys) throws SQLException {
+        Set<List<String>> keys = new HashSet<>(firstKeys);
+        for (ByteBuffer next : messages.peekMessages()) {
+            ByteBuffer message = next.duplicate();
+            byte type = message.get();
+            if (type == 'R') {
+                break;
+            }
+            StreamedRelation relation = "IUD".indexOf(type) < 0 ? null : relations.get(message.getInt());
+            for (Target target :
+                    relation == null || !relation.isChecked ? List.<Target>of() : relation.getTargets(tables)) {
+                if (target.table().equals(table) && target.decoder() != null) {
+                    keys.addAll(target.decoder().readKeys(type, message));
+                }
+            }
+        }
+        return keys;
+    }
+
+    private void failAfterQuery(FollowedTable table, SourceConnection connection, Exception failure)
+            throws SQLException {
+        // A lost connection throws here, and ends the session instead of the table.
+        connection.execute("SELECT");
+        tables.failTable(table, SourceSession.describeFailure(context, failure));
     }
 
     /** Handles a change to a row in a range that is still being deleted. Returns whether the change must be applied. */
@@ -246,9 +296,7 @@ final class ChangeRouter {
                 }
                 target.evaluatedBodies().addAll(bodies);
             } catch (SQLException | LivemirrorException failure) {
-                // A lost connection throws here, and ends the session instead of the table.
-                connection.execute("SELECT");
-                tables.failTable(target.table(), SourceSession.describeFailure(context, failure));
+                failAfterQuery(target.table(), connection, failure);
             }
         }
         return target.evaluatedBodies().poll();

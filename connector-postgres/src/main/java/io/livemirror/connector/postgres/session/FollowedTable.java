@@ -29,6 +29,13 @@ final class FollowedTable {
     /** The source's time when a spooled change last took a value from a current row, or 0. */
     long loadLookupMicros;
 
+    /** The rows that a load in chunks has saved so far, or null. They outlast that load and the session. */
+    @Nullable
+    LoadedPrefix prefix;
+
+    /** Whether a load has lost its connection, and none has completed since. */
+    boolean isInterrupted;
+
     private long retryDelayNanos;
     private long retryNanos = System.nanoTime();
 
@@ -37,7 +44,7 @@ final class FollowedTable {
     }
 
     boolean receivesChanges() {
-        return load != null || mapping.isLoaded();
+        return load != null || prefix != null || mapping.isLoaded();
     }
 
     boolean canStartLoad() {

@@ -82,6 +82,9 @@ final class FollowedTables {
     /** See {@link MappingState}. */
     private @Nullable Long removedLinkCount;
 
+    /** Whether the previous session ended during a load, and none has completed since. */
+    private boolean isResumingLoad;
+
     private boolean hasUnwrittenState;
     private long revision;
     private long heartbeatRevision;
@@ -117,6 +120,14 @@ final class FollowedTables {
         if (savedState != null) {
             removedLinkCount = savedState.removedLinkCount();
             savedState.tables().forEach((name, mapping) -> tablesByName.put(name, new FollowedTable(mapping)));
+            for (FollowedTable table : tablesByName.values()) {
+                List<String> lastKey = savedState.loadedKeys().get(table.mapping.tableId());
+                table.prefix = lastKey == null ? null : new LoadedPrefix(lastKey);
+                isResumingLoad |= table.mapping.tableId() != 0
+                        && !table.mapping.isLoaded()
+                        && table.mapping.problem() == null
+                        && log.getSavedPosition().offset() != StreamOpener.NO_LSN;
+            }
         }
     }
 
@@ -179,6 +190,10 @@ final class FollowedTables {
                                 .filter(other -> !other.equals(removed))
                                 .toList()));
         updateStatus();
+    }
+
+    boolean isResumingLoad() {
+        return isResumingLoad;
     }
 
     long getHeartbeatMicros() {
@@ -338,6 +353,7 @@ final class FollowedTables {
             guard.announceReloads(List.of(table.mapping.tableId()));
         }
         table.cancelLoad();
+        setPrefix(table, null);
         LOGGER.info(
                 "Table {} of source {} must be loaded: {}",
                 table.mapping.source().formatName(),
@@ -356,9 +372,32 @@ final class FollowedTables {
         invalidateTable(table, "it failed, and system.sources has the cause");
     }
 
+    /** Ends a load whose saved chunks, if it has any, stay right. */
+    void failLoad(FollowedTable table, String message) {
+        if (table.prefix == null) {
+            failTable(table, message);
+        } else {
+            table.cancelLoad();
+            table.recordFailure(message);
+            updateStatus();
+        }
+    }
+
+    /** Records that the open transaction completes the table's rows up to {@code lastKey}. */
+    void extendPrefix(FollowedTable table, List<String> lastKey) {
+        setPrefix(table, new LoadedPrefix(lastKey));
+        table.clearFailure();
+        updateStatus();
+    }
+
+    private void setPrefix(FollowedTable table, @Nullable LoadedPrefix prefix) {
+        hasUnwrittenState |= !Objects.equals(table.prefix, prefix);
+        table.prefix = prefix;
+    }
+
     /** Keeps queries on {@code table} off the snapshots up to {@code micros}, which can have values of later transactions. */
     void refuseEarlierSnapshots(FollowedTable table, long micros) {
-        if (table.load != null) {
+        if (table.load != null && !table.load.isChunked()) {
             table.loadLookupMicros = micros;
         } else {
             guard.raiseValidFrom(List.of(table.mapping.tableId()), getMicrosAfter(micros));
@@ -373,6 +412,9 @@ final class FollowedTables {
         recordChange(table);
         log.getTransaction().endLoad(schema);
         table.load = null;
+        table.isInterrupted = false;
+        isResumingLoad = false;
+        setPrefix(table, null);
         table.clearFailure();
         setMapping(table, table.mapping.withLoaded(true));
         updateStatus();
@@ -397,7 +439,8 @@ final class FollowedTables {
     void commit(long lsn) throws IOException {
         long stateId = log.getPosition().stateId();
         if (hasUnwrittenState) {
-            stateId = context.store().writeState(new MappingState(identity, getMappings(), removedLinkCount), stateId);
+            stateId = context.store()
+                    .writeState(new MappingState(identity, getMappings(), removedLinkCount, getLoadedKeys()), stateId);
             hasUnwrittenState = false;
         }
         if (log.isInTransaction()) {
@@ -426,7 +469,7 @@ final class FollowedTables {
             boolean isProvisional = guard.getValidFromMicros(catalog, tableId) > heartbeatMicros + 1;
             boolean isInDoubt =
                     isProvisional ? hasNewTimeline || hasRestarted : hasNewTimeline && alteredIds.contains(tableId);
-            if (table.mapping.isLoaded() && isInDoubt) {
+            if ((table.mapping.isLoaded() || table.prefix != null) && isInDoubt) {
                 table.schema = findSchema(catalog, tableId);
                 invalidateTable(table, "the server may lack DDL that the mirror has applied");
             }
@@ -458,6 +501,16 @@ final class FollowedTables {
         Map<String, TableMapping> mappings = new TreeMap<>();
         tablesByName.forEach((name, table) -> mappings.put(name, table.mapping));
         return mappings;
+    }
+
+    private Map<Integer, List<String>> getLoadedKeys() {
+        Map<Integer, List<String>> keys = new TreeMap<>();
+        for (FollowedTable table : tablesByName.values()) {
+            if (table.prefix != null) {
+                keys.put(table.mapping.tableId(), table.prefix.lastKey);
+            }
+        }
+        return keys;
     }
 
     /** Returns an upper bound of the timestamp that the log gives the open transaction, or one that begins now. */
@@ -529,6 +582,7 @@ final class FollowedTables {
     private static boolean canContinueLoad(TableMapping old, TableMapping mapping) {
         return !old.isLoaded()
                 && old.layouts().equals(mapping.layouts())
+                && old.source().listKeyColumns().equals(mapping.source().listKeyColumns())
                 && old.staleColumnIds().equals(mapping.staleColumnIds())
                 && Objects.equals(old.problem(), mapping.problem());
     }

@@ -30,6 +30,11 @@ public record PostgresSourceOptions(
                 parseInteger(options, "heartbeat_interval_ms", 10, 1, 10_000) * 1000L);
     }
 
+    /** Returns the shortest time in which a load may copy {@code rowCount} rows. */
+    long computeLoadNanos(long rowCount) {
+        return loadRowsPerSecond == 0 ? 0 : (long) (rowCount * 1e9 / loadRowsPerSecond);
+    }
+
     private static int parseInteger(
             Map<String, String> options, String name, int defaultValue, int minimum, int maximum) {
         String text = options.getOrDefault(name, Integer.toString(defaultValue));

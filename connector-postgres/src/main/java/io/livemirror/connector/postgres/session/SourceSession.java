@@ -232,8 +232,10 @@ public final class SourceSession {
         if (table == null || table.schema == null) {
             return null;
         }
-        // An earlier leader's attempt can have left rows.
-        followed.log.getTransaction().beginLoad(table.schema);
+        if (table.prefix == null) {
+            // An earlier leader's attempt can have left rows.
+            followed.log.getTransaction().beginLoad(table.schema);
+        }
         table.load = new TableLoad(context, followed, scope, table, publicationName);
         return table.load;
     }

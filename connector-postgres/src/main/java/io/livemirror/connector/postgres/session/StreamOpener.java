@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamOpener {
     private static final long PUBLICATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** The saved offset of a source whose rows no slot continues. */
-    private static final long NO_LSN = 0;
+    static final long NO_LSN = 0;
 
     /** A stream, and the position and the state that precede its first message. {@code identity} is the server's now. */
     record Start(

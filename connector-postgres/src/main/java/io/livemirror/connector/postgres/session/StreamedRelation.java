@@ -165,7 +165,10 @@ final class StreamedRelation {
                         converter,
                         mapping.createConverter(computed, schema),
                         schema.findColumnIndex(mapping.findFilledColumnId(PublishedColumn.TABLE_OID.number())),
-                        mapping.source().getMemberKey(Integer.toUnsignedLong(oid))),
+                        mapping.source().getMemberKey(Integer.toUnsignedLong(oid)),
+                        mapping.source().listKeyColumns().stream()
+                                .map(key -> layout.columnNumbers().indexOf(key.number()))
+                                .toList()),
                 computed.isEmpty() ? null : new GeneratedColumns(mapping.source(), computed, layout),
                 EnumLabelChecker.createChecker(mapping.source(), layout),
                 new ArrayDeque<>());

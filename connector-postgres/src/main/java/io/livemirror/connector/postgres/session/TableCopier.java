@@ -142,9 +142,6 @@ final class TableCopier {
             rows.forEach(transaction::insert);
         });
         long rowCount = copiedRowCount.addAndGet(rows.size());
-        long rowsPerSecond = context.options().loadRowsPerSecond();
-        if (rowsPerSecond > 0) {
-            scope.sleepNanos(startNanos + (long) (rowCount * 1e9 / rowsPerSecond) - System.nanoTime());
-        }
+        scope.sleepNanos(startNanos + context.options().computeLoadNanos(rowCount) - System.nanoTime());
     }
 }

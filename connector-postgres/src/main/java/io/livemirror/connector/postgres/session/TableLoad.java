@@ -1,6 +1,8 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.decode.ChangeDecoder;
+import io.livemirror.connector.postgres.schema.TableMapping;
+import io.livemirror.connector.postgres.source.KeyOrder;
 import io.livemirror.connector.postgres.source.LockWatchdog;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
@@ -13,8 +15,10 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One attempt to load one table while the stream continues (journal/postgres-connector.md).
@@ -27,6 +31,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>The spooled transactions that the snapshot does not include are applied.
  *   <li>The load ends when the spool is empty and the stream has passed every transaction of the snapshot.
  * </ol>
+ *
+ * <p>After an interruption, steps 2 to 5 run for each chunk of a {@link ChunkCopier}, so that the next one loses only a chunk.
  */
 final class TableLoad {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -37,6 +43,10 @@ final class TableLoad {
     private final SessionScope sessionScope;
     private final FollowedTable table;
     private final PublishedTable source;
+    private final TableMapping mapping;
+    private final boolean isChunked;
+    private final List<String> savedKey;
+    private final AtomicLong chunkRowCount = new AtomicLong();
     private final String publicationName;
     private final TableSchema schema;
     private final SessionScope scope = new SessionScope();
@@ -60,13 +70,24 @@ final class TableLoad {
         this.table = table;
         this.publicationName = publicationName;
         source = table.mapping.source();
+        mapping = table.mapping;
+        savedKey = table.prefix == null ? List.of() : table.prefix.lastKey;
+        isChunked = table.prefix != null
+                || ((table.isInterrupted || tables.isResumingLoad())
+                        && KeyOrder.isSupported(source)
+                        && context.hasFeatureLevel2());
         schema = Objects.requireNonNull(table.schema);
         spool = new ChangeSpool(context.spoolDirectory());
         copier = new TableCopier(context, table.mapping, schema, scope, tables.log, this::runLocked);
     }
 
     String describeProgress() {
-        return source.formatName() + ": " + phase + copier.describeProgress();
+        return source.formatName() + ": " + phase
+                + (isChunked ? ", %d rows in this attempt".formatted(chunkRowCount.get()) : copier.describeProgress());
+    }
+
+    boolean isChunked() {
+        return isChunked;
     }
 
     void deferChange(ChangeSpool.Change change) throws IOException {
@@ -86,7 +107,8 @@ final class TableLoad {
             Throwable failure = scope.waitForEnd();
             tables.runLocked(sessionScope, () -> {
                 if (failure != null && equals(table.load)) {
-                    tables.failTable(table, SourceSession.describeFailure(context, failure));
+                    table.isInterrupted |= failure instanceof SQLException;
+                    tables.failLoad(table, SourceSession.describeFailure(context, failure));
                 }
             });
         } finally {
@@ -107,16 +129,13 @@ final class TableLoad {
             }
             try (LockWatchdog watchdog = LockWatchdog.start(
                     context.connections(), connection, context.slot().getLockKey())) {
-                // The lock precedes the snapshot, because a table that is rewritten after a snapshot is empty for it.
-                connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + source.formatRelation()
-                        + " IN ACCESS SHARE MODE");
-                snapshot = XidSnapshot.read(connection);
-                if (!Publication.hasTable(connection, publicationName, source)) {
-                    throw new LivemirrorException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "its definition changed as its load began, so the load will restart");
+                if (isChunked) {
+                    copyChunks(connection);
+                    scope.endScope(null);
+                    return;
                 }
-                snapshotLsn = ReplicationSlot.parseLsn(connection.queryText("SELECT pg_current_wal_insert_lsn()"));
+                snapshot = beginSnapshot(connection);
+                snapshotLsn = readLsn(connection);
                 phase = "copying";
                 copier.copyRows(connection, watchdog);
             }
@@ -130,6 +149,52 @@ final class TableLoad {
             }
         }
         scope.endScope(null);
+    }
+
+    private XidSnapshot beginSnapshot(SourceConnection connection) throws SQLException {
+        // The lock precedes the snapshot, because a table that is rewritten after a snapshot is empty for it.
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + source.formatRelation()
+                + " IN ACCESS SHARE MODE");
+        XidSnapshot snapshot = XidSnapshot.read(connection);
+        if (!Publication.hasTable(connection, publicationName, source)) {
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "its definition changed as its load began, so the load will restart");
+        }
+        return snapshot;
+    }
+
+    private static long readLsn(SourceConnection connection) throws SQLException {
+        return ReplicationSlot.parseLsn(connection.queryText("SELECT pg_current_wal_insert_lsn()"));
+    }
+
+    private void copyChunks(SourceConnection connection) throws SQLException, IOException, InterruptedException {
+        phase = "copying in chunks";
+        ChunkCopier chunks = new ChunkCopier(context, mapping, schema, connection, savedKey);
+        long startNanos = System.nanoTime();
+        while (!isComplete) {
+            scope.sleepNanos(startNanos + context.options().computeLoadNanos(chunkRowCount.get()) - System.nanoTime());
+            while (!chunks.includesDiscardedChanges(XidSnapshot.read(connection))) {
+                scope.sleepNanos(POLL_NANOS);
+            }
+            XidSnapshot snapshot = beginSnapshot(connection);
+            long snapshotLsn = readLsn(connection);
+            chunkRowCount.addAndGet(chunks.readChunk());
+            connection.execute("ROLLBACK");
+            while (tables.log.getPosition().offset() < snapshotLsn) {
+                scope.sleepNanos(POLL_NANOS);
+            }
+            tables.log.waitForLoadCapacity();
+            runLocked(() -> {
+                chunks.applyChunk(snapshot, spool, tables.log.getTransaction());
+                if (chunks.getLastKey().isEmpty()) {
+                    tables.completeLoad(table, schema);
+                    isComplete = true;
+                } else {
+                    tables.extendPrefix(table, chunks.getLastKey());
+                }
+            });
+        }
     }
 
     /** Applies more changes than have arrived since the previous call, so that the load ends at any change rate. */

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +48,7 @@ final class UnchangedValues {
             boolean hasOldTuple =
                     TextTuple.readChange(change.type(), change.body().duplicate(), oldTuple, tuple);
             List<String> oldKey =
-                    change.type() == 'I' ? List.of() : readKey(hasOldTuple ? oldTuple : tuple, keyIndexes);
+                    change.type() == 'I' ? List.of() : (hasOldTuple ? oldTuple : tuple).readKey(keyIndexes);
             RowVersion previous = latestVersions.getOrDefault(oldKey, new RowVersion(oldKey, Map.of()));
             RowVersion version = new RowVersion(previous.storedKey, new HashMap<>(previous.sentTexts));
             for (int number : columnNumbers) {
@@ -64,7 +63,7 @@ final class UnchangedValues {
                     missingNumbers.add(number);
                 }
             }
-            latestVersions.put(readKey(tuple, keyIndexes), version);
+            latestVersions.put(tuple.readKey(keyIndexes), version);
             versions.add(version);
         }
         storedRows = missingKeys.isEmpty() ? Map.of() : reader.readRows(missingKeys, missingNumbers);
@@ -78,12 +77,5 @@ final class UnchangedValues {
         return text != null
                 ? text
                 : storedRows.getOrDefault(version.storedKey, Map.of()).get(columnNumber);
-    }
-
-    /** The decoder rejects a change whose key lacks a value. */
-    private static List<String> readKey(TextTuple tuple, List<Integer> keyIndexes) {
-        return keyIndexes.stream()
-                .map(index -> Objects.requireNonNullElse(tuple.findText(index), ""))
-                .toList();
     }
 }
