@@ -135,6 +135,29 @@ class DdlPositionTest extends MirrorTestBase {
     }
 
     @Test
+    void updateThatOmitsTheInputOfAGeneratedColumnRefusesNoSnapshot() throws Exception {
+        mirrorTables("""
+            CREATE FUNCTION get_digest(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN md5($1); END';
+            CREATE TABLE page (id int PRIMARY KEY, view_count int, body text, digest text GENERATED ALWAYS AS (get_digest(body)) STORED);
+            ALTER TABLE page ALTER body SET STORAGE EXTERNAL; INSERT INTO page VALUES (1, 0, repeat('x', 9000))""", "TABLE page");
+        assertThat(assertEachSnapshot(
+                        "SELECT view_count, digest FROM page",
+                        "UPDATE page SET view_count = 1",
+                        "UPDATE page SET body = body || 'y'",
+                        "BEGIN; SAVEPOINT nested; UPDATE page SET view_count = 2; COMMIT"))
+                .isZero();
+    }
+
+    @Test
+    void shortLivedCopyOfATableRefusesNoneOfItsSnapshots() throws Exception {
+        mirrorTables(CREATE_ITEMS, "TABLE item");
+        assertThat(assertEachSnapshot(
+                        "TABLE item",
+                        "CREATE TABLE staging (LIKE item); INSERT INTO staging (id) VALUES (1); DROP TABLE staging"))
+                .isZero();
+    }
+
+    @Test
     void ddlThatInvalidatesNoPublishedTableIsInTheNextSnapshot() throws Exception {
         Shard other = createShard();
         other.execute(CREATE_ITEMS);
@@ -298,8 +321,8 @@ class DdlPositionTest extends MirrorTestBase {
         assertEqualAfterLoad(shard, query);
     }
 
-    /** Runs {@code scripts} between two readings, and checks the snapshots before and after each. */
-    private void assertEachSnapshot(String query, String... scripts) throws Exception {
+    /** Runs {@code scripts} between two readings, and checks the snapshots before and after each. Returns how many were refused. */
+    private int assertEachSnapshot(String query, String... scripts) throws Exception {
         Map<String, List<String>> expectedRows = new LinkedHashMap<>();
         cluster.execute("CREATE SOURCE idle");
         runWithoutReadings(() -> {
@@ -309,11 +332,12 @@ class DdlPositionTest extends MirrorTestBase {
                 expectedRows.put(readClock(), shard.queryRows(query));
             }
         });
-        assertSnapshots(query, expectedRows);
+        return assertSnapshots(query, expectedRows);
     }
 
     /** The source {@code idle} has no watermark, so it has kept each snapshot since its creation readable. */
-    private void assertSnapshots(String query, Map<String, List<String>> expectedRows) throws Exception {
+    private int assertSnapshots(String query, Map<String, List<String>> expectedRows) throws Exception {
+        int refusedCount = 0;
         assertEqualAfterLoad(shard, query);
         try (Connection reader = cluster.connect(1)) {
             Sql.execute(reader, "SET snapshot_sources = " + shard.name());
@@ -323,10 +347,12 @@ class DdlPositionTest extends MirrorTestBase {
                     assertThat(Sql.queryRows(reader, query)).containsExactlyInAnyOrderElementsOf(expected.getValue());
                 } catch (SQLException exception) {
                     assertThat(exception.getMessage()).contains("is incomplete");
+                    refusedCount++;
                 }
             }
         }
         cluster.execute("DROP SOURCE idle");
+        return refusedCount;
     }
 
     private void runWithoutReadings(Waits.Assertion action) throws Exception {

@@ -130,6 +130,17 @@ class ShardDifferenceTest extends TwoShardTestBase {
     }
 
     @Test
+    void enumThatIsCreatedAndUsedInOneTransactionNeedsNoLoad() throws Exception {
+        mirrorShards(CREATE_ITEMS);
+        runWithoutLoads(() -> {
+            executeOnShards("""
+                CREATE TYPE state AS ENUM ('new', 'done'); CREATE TYPE kind AS ENUM ('only');
+                ALTER TABLE item ADD state state, ADD kind kind; UPDATE item SET state = 'done', kind = 'only'""");
+            assertAllEqualNow("TABLE item");
+        });
+    }
+
+    @Test
     void objectIdentifierLosesTheNameOfADroppedObject() throws Exception {
         mirrorShards(
                 "CREATE SCHEMA s; CREATE VIEW s.v AS SELECT; CREATE TABLE item (id int PRIMARY KEY, target regclass); INSERT INTO item VALUES (1, 's.v')");

@@ -6,6 +6,7 @@ import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -60,12 +61,14 @@ public final class AffectedTables {
     }
 
     /** Returns the tables that can have included a relation which no longer exists: its namesakes and its possible parents. */
-    public Set<Integer> findIncludingIds(String schemaName, String name, RowShape shape) {
+    public Set<Integer> findIncludingIds(String schemaName, String name, RowShape shape, Set<Long> parentOids) {
         Set<String> columnNames = Set.copyOf(shape.listNames());
         Set<Integer> tableIds = findIdsByName(schemaName, name);
         for (TableMapping mapping : mappings.values()) {
-            if (mapping.layouts().stream()
-                    .anyMatch(layout -> columnNames.containsAll(layout.shape().listNames()))) {
+            if (Arrays.stream(mapping.source().listRelationOids()).anyMatch(parentOids::contains)
+                    && mapping.layouts().stream()
+                            .anyMatch(layout ->
+                                    columnNames.containsAll(layout.shape().listNames()))) {
                 tableIds.add(mapping.tableId());
             }
         }

@@ -58,10 +58,13 @@ final class GrantRevoker {
         }
         for (RoleDefinition role : editor.getCatalog().roles().values()) {
             List<Grant> grants = new ArrayList<>();
+            Set<Integer> readableIds = role.grants().stream()
+                    .filter(grant -> grant.objectId() == tableId)
+                    .flatMap(grant -> grant.columnIds().stream())
+                    .collect(Collectors.toSet());
             for (Grant grant : role.grants()) {
                 List<Integer> keptIds = grant.columnIds().stream()
-                        .filter(id ->
-                                grant.objectId() != tableId || grant.columnIds().contains(fromIds.getOrDefault(id, id)))
+                        .filter(id -> grant.objectId() != tableId || readableIds.contains(fromIds.getOrDefault(id, id)))
                         .toList();
                 if (grant.columnIds().isEmpty() || !keptIds.isEmpty()) {
                     grants.add(new Grant(grant.privilege(), grant.objectId(), keptIds));

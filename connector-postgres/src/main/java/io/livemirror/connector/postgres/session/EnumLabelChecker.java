@@ -12,6 +12,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class EnumLabelChecker {
     private static final DataType LABEL_ARRAY = DataType.ofArray(DataType.TEXT);
 
-    private record EnumColumn(int index, boolean isArray, Map<String, Integer> labelXids) {}
+    private record EnumColumn(int index, boolean isArray, Map<String, Integer> labelXids, Set<String> originalLabels) {}
 
     private final List<EnumColumn> columns;
     private final TextTuple oldTuple;
@@ -39,7 +40,11 @@ final class EnumLabelChecker {
         for (int index = 0; index < layout.columnNumbers().size(); index++) {
             PublishedColumn column = table.findColumn(layout.columnNumbers().get(index));
             if (column != null && !column.enumLabels().isEmpty()) {
-                columns.add(new EnumColumn(index, column.type().kind() != TypeKind.ENUM, table.mapLabelXids(column)));
+                columns.add(new EnumColumn(
+                        index,
+                        column.type().kind() != TypeKind.ENUM,
+                        table.mapLabelXids(column),
+                        table.listOriginalLabels(column)));
             }
         }
         return columns.isEmpty()
@@ -63,7 +68,9 @@ final class EnumLabelChecker {
                     : List.of(text);
             for (Object label : labels) {
                 Integer labelXid = column.labelXids.get(label);
-                if (label != null && (labelXid == null || (labelXid - xid >= 0 && labelXid - nextXid < 0))) {
+                if (label != null
+                        && !column.originalLabels.contains(label)
+                        && (labelXid == null || (labelXid - xid >= 0 && labelXid - nextXid < 0))) {
                     return false;
                 }
             }

@@ -330,9 +330,10 @@ final class FollowedTables {
     }
 
     /** Handles the changes of a relation that was gone at {@code micros}, and that a table can have included until then. */
-    void guardAgainstRelation(String schemaName, String name, RowShape shape, long micros) {
+    void guardAgainstRelation(String schemaName, String name, RowShape shape, Set<Long> parentOids, long micros) {
         guard.raiseValidFrom(
-                createAffectedTables(context.catalogs().getCatalog()).findIncludingIds(schemaName, name, shape),
+                createAffectedTables(context.catalogs().getCatalog())
+                        .findIncludingIds(schemaName, name, shape, parentOids),
                 getMicrosAfter(micros));
     }
 

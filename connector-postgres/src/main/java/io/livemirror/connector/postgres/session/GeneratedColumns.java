@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.StringJoiner;
@@ -96,6 +97,7 @@ final class GeneratedColumns {
     private boolean readsOutputs;
     private boolean hasLaterValues;
     private boolean isIrreproducible;
+    private boolean hasIncompleteInputs;
     /** Null until a change of the current batch needs it. */
     private @Nullable UnchangedValues unchangedValues;
 
@@ -114,6 +116,18 @@ final class GeneratedColumns {
         if (columns.isEmpty()) {
             readColumns(connection);
         }
+        return evaluateBatch(changes, reader, connection, waiter, false);
+    }
+
+    /** With {@code completesInputs}, the mirror also supplies the unchanged inputs of the columns that are read from the source. */
+    private List<ByteBuffer> evaluateBatch(
+            List<Change> changes,
+            UnchangedValues.RowReader reader,
+            SourceConnection connection,
+            XidWaiter waiter,
+            boolean completesInputs)
+            throws SQLException, InterruptedException {
+        hasIncompleteInputs = false;
         StringJoiner rows = new StringJoiner(", ");
         List<BitSet> unchangedOutputs = new ArrayList<>();
         lookupXids.clear();
@@ -122,12 +136,11 @@ final class GeneratedColumns {
         while (unchangedOutputs.size() < changes.size() && rows.length() < MAX_ROWS_LENGTH) {
             int index = unchangedOutputs.size();
             unchangedOutputs.add(new BitSet());
-            rows.add(formatRow(index, changes.get(index), unchangedOutputs.getLast(), number -> {
+            rows.add(formatRow(index, changes.get(index), unchangedOutputs.getLast(), completesInputs, number -> {
                 if (unchangedValues == null) {
                     unchangedValues = new UnchangedValues(table, layout, changes, inputNumbers, reader);
                 }
-                String text = unchangedValues.findText(index, number);
-                return text == null ? formatLookup(changes.get(index).xid, number) : formatLiteral(number, text);
+                return Optional.ofNullable(unchangedValues.findText(index, number));
             }));
         }
         unchangedValues = null;
@@ -137,6 +150,9 @@ final class GeneratedColumns {
         boolean hasLookups = hasLaterValues;
         List<ByteBuffer> bodies =
                 readValues(formatQuery(rows.toString(), Set.of()), changes, unchangedOutputs, connection);
+        if (hasLaterValues && hasIncompleteInputs && !hasLookups && !completesInputs) {
+            return evaluateBatch(changes, reader, connection, waiter, true);
+        }
         if (hasLookups || !hasLaterValues || isIrreproducible || usesObjectNames()) {
             return bodies;
         }
@@ -257,7 +273,11 @@ final class GeneratedColumns {
 
     /** Returns a row of VALUES: its number, whether each output is evaluated, the inputs, and what finds the current row. */
     private String formatRow(
-            int rowNumber, Change change, BitSet unchangedOutputs, IntFunction<String> unchangedFormatter) {
+            int rowNumber,
+            Change change,
+            BitSet unchangedOutputs,
+            boolean completesInputs,
+            IntFunction<Optional<String>> unchangedReader) {
         boolean hasOldTuple = TextTuple.readChange(change.type, change.body.duplicate(), oldTuple, tuple);
         StringJoiner row = new StringJoiner(", ", "(", ")").add(Integer.toString(rowNumber));
         Set<Integer> neededNumbers = new HashSet<>();
@@ -271,18 +291,25 @@ final class GeneratedColumns {
             neededNumbers.addAll(isUnchanged ? List.of() : numbers);
             row.add(Boolean.toString(!isUnchanged));
         }
+        boolean isComplete = true;
         for (int number : inputNumbers) {
-            if (isUnchanged(number) && neededNumbers.contains(number)) {
-                row.add(unchangedFormatter.apply(number));
+            boolean isNeeded = neededNumbers.contains(number);
+            Optional<String> text = isUnchanged(number) && (isNeeded || completesInputs)
+                    ? unchangedReader.apply(number)
+                    : Optional.empty();
+            if (text.isPresent()) {
+                row.add(formatLiteral(number, text.get()));
             } else {
-                row.add(formatLiteral(number));
+                row.add(isUnchanged(number) && isNeeded ? formatLookup(change.xid, number) : formatLiteral(number));
+                isComplete &= !isUnchanged(number);
             }
         }
+        hasIncompleteInputs |= !isComplete;
         if (readsOutputs) {
             lookupXids.add(change.xid);
             row.add("'" + Integer.toUnsignedString(change.xid) + "'")
                     .add(Integer.toUnsignedString(change.body.getInt(change.body.position() - Integer.BYTES)) + "::oid")
-                    .add(Boolean.toString(inputNumbers.stream().noneMatch(this::isUnchanged)));
+                    .add(Boolean.toString(isComplete));
             for (PublishedColumn key : table.listKeyColumns()) {
                 TextTuple keyTuple = hasOldTuple && isUnchanged(key.number()) ? oldTuple : tuple;
                 row.add(formatLiteral(

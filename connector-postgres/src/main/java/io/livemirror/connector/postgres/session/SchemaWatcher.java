@@ -112,6 +112,12 @@ final class SchemaWatcher {
                         && table.unpublishedNames().isEmpty());
     }
 
+    Set<Long> readPossibleParents() throws SQLException {
+        synchronized (connection) {
+            return memberDetector.readPossibleParents(connection, getAppliedPublication());
+        }
+    }
+
     ColumnHistory readColumnHistory(int tableOid) throws SQLException {
         synchronized (connection) {
             return ColumnHistory.read(connection, tableOid);

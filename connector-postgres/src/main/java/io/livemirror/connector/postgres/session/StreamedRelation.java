@@ -67,7 +67,11 @@ final class StreamedRelation {
         Publication publication = watcher.getAppliedPublication();
         if (tables.findTables(oid).isEmpty() && !publication.hasRelation(oid)) {
             tables.guardAgainstRelation(
-                    schemaName, name, shape, publication.version().endMicros());
+                    schemaName,
+                    name,
+                    shape,
+                    watcher.readPossibleParents(),
+                    publication.version().endMicros());
         }
         for (FollowedTable table : tables.findTables(oid)) {
             PublishedTable source = table.mapping.source();

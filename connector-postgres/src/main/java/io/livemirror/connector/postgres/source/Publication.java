@@ -132,6 +132,10 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                                    WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^reg')
                         SELECT 'enum value ' || e.oid || ':' || e.xmin FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
                         UNION ALL
+                        SELECT 'original enum value ' || e.oid || ':' FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
+                        WHERE EXISTS (SELECT FROM pg_enum o WHERE o.enumtypid = e.enumtypid AND o.oid <> e.oid AND o.xmin = e.xmin AND o.cmin = e.cmin
+                                      UNION ALL SELECT FROM pg_type o WHERE o.oid = e.enumtypid AND o.xmin = e.xmin AND o.cmin = e.cmin)
+                        UNION ALL
                         SELECT 'nested enum ' || e.enumtypid || ':' || count(*) FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
                         WHERE e.enumtypid NOT IN (y.oid, y.typelem) GROUP BY e.enumtypid
                         UNION ALL

@@ -128,6 +128,15 @@ public record PublishedTable(
                         parts -> Integer.parseUnsignedInt(versions.getOrDefault("enum value " + parts[0], "0"))));
     }
 
+    /** Returns the labels of the enum in {@code column} whose rows still come from its CREATE TYPE, so were never renamed. */
+    public Set<String> listOriginalLabels(PublishedColumn column) {
+        return column.enumLabels().stream()
+                .map(entry -> entry.split(":", 2))
+                .filter(parts -> versions.containsKey("original enum value " + parts[0]))
+                .map(parts -> parts[1])
+                .collect(Collectors.toSet());
+    }
+
     /** Returns whether a new file of the relation has the old rows, or comes from a TRUNCATE that the stream sends. */
     public boolean hasExplainedFile(long relationOid) {
         return (int) relationOid == oid

@@ -71,9 +71,7 @@ public final class TransientMemberDetector {
         if (removedLinkCount != null
                 && removedLinkCount != version.removedLinkCount()
                 && version.startMicros() - gapEndMicros < MAX_STATISTICS_LAG_MICROS) {
-            List<Long> oids = connection.queryRows(
-                    PARENTS + "SELECT oid::int8 FROM parent", row -> row.getLong(1), slotName, listOids(publication));
-            detections.add(new Detection(Set.copyOf(oids), gapEndMicros));
+            detections.add(new Detection(readPossibleParents(connection, publication), gapEndMicros));
         }
         if (previous == null || !version.hasSameCatalog(previous)) {
             Set<Trace> traces = Set.copyOf(connection.queryRows(
@@ -93,6 +91,12 @@ public final class TransientMemberDetector {
         previous = version;
         removedLinkCount = version.removedLinkCount();
         return detections;
+    }
+
+    /** Returns the published relations that can have had a partition or a child since the stream's position. */
+    public Set<Long> readPossibleParents(SourceConnection connection, Publication publication) throws SQLException {
+        return Set.copyOf(connection.queryRows(
+                PARENTS + "SELECT oid::int8 FROM parent", row -> row.getLong(1), slotName, listOids(publication)));
     }
 
     private static long[] listOids(Publication publication) {
