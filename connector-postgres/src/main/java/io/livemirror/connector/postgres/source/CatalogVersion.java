@@ -38,7 +38,6 @@ public record CatalogVersion(
                     "pg_inherits",
                     "pg_namespace",
                     "pg_ts_config",
-                    "pg_ts_dict WHERE oid >= 16384",
                     "pg_operator WHERE oid >= 16384",
                     "pg_collation WHERE oid >= 16384",
                     "pg_publication",

@@ -154,7 +154,6 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                             UNION ALL SELECT 'role', oid, rolname::text FROM pg_roles
                             UNION ALL SELECT 'oper', oid, oid::regoperator::text FROM pg_operator
                             UNION ALL SELECT 'collation', oid, oid::regcollation::text FROM pg_collation
-                            UNION ALL SELECT 'dictionary', oid, oid::regdictionary::text FROM pg_ts_dict
                             UNION ALL SELECT 'config', oid, oid::regconfig::text FROM pg_ts_config) named(kind, oid, name)
                         WHERE oid >= 16384 AND EXISTS (TABLE naming) AND (SELECT string_agg(typname, ' ') FROM naming) ~ kind) END AS versions
             FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' WHERE %s ORDER BY 1, 2""".formatted(ObjectNames.SET_SEARCH_PATH);
