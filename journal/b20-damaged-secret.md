@@ -5,5 +5,4 @@ An independent test of the object store damaged an object under `secrets/`, and 
 The object is a bare salt without a checksum, so a failed decryption cannot tell which of the two is wrong. The error now names the object, and also
 `secret.key` unless the object's size proves the damage. `UrlCipherTest` shows it, and it costs nothing. A checksum would need a new format for a better message alone.
 
-The other half of this bug is open: an interrupted load starts again from its first row, so one that is interrupted often enough never ends. Resuming needs
-a second snapshot that is joined with the stream range by range, and that was not attempted.
+b20-interrupted-load.md has the other half of this bug.

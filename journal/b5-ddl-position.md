@@ -43,4 +43,4 @@ during the stall. The builder now inserts an empty transaction before the open o
 ## Cost
 
 One checksum query per heartbeat, on the stream's thread; docs/postgres.md has the measurement. An altered table refuses older snapshots.
-A table that is attached and detached again between two readings still leaves no trace for the snapshots in between.
+b6-transient-partition.md covers a table that is attached and detached again between two readings.

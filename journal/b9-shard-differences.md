@@ -16,5 +16,4 @@ An independent test of the PostgreSQL connector reproduced the differences that 
 
 **Cost.** `SELECT *` fails while only some shards have a new column with a default. Any dropped relation reloads the tables with a `regclass` column.
 
-**Open.** An independent test of the fix showed that `REINDEX CONCURRENTLY` of an unrelated table also causes that reload
-(tools/repro/postgres/repeated_ddl_blocks_queries.py). The fix stays, because a wrong name is worse than a refusal.
+b9-object-names.md limits that reload to the tables whose values name the relation.

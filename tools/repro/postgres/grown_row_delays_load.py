@@ -31,4 +31,4 @@ def check_many_columns(context: Context, is_control: bool) -> None:
     grow_row(context, is_control, COLUMN_NAMES)
 
 
-run_cases("grown_row_exhausts_heap", check_one_column, check_many_columns)
+run_cases("grown_row_delays_load", check_one_column, check_many_columns)

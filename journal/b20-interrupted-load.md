@@ -1,0 +1,17 @@
+# B20: an often interrupted load never ended
+
+An independent reading of the PostgreSQL connector found that each change of leader, lost connection or blocked DDL restarted a load from its first row. It has no script.
+
+**Cause.** A load had one snapshot and a local spool, and neither survives an interruption.
+
+**Fix.** After an interruption, `ChunkCopier` copies about 4 MiB at a time in the order of the key, each chunk under its own snapshot. One transaction of the log has
+the chunk, the spooled changes to its keys, and the state with its last key. The stream applies changes up to that key directly (`LoadedPrefix`), so a new leader needs no spool.
+An update that moves a key across the bound becomes a delete or an insert. The source compares the keys, in batches, because only it has their collations.
+
+Page ranges cannot be resumed, because a change does not tell its page. Hash ranges need a full scan each.
+
+**Open.** A table whose key is opaque, `citext` or an array, or is unique only within each partition or child, still restarts.
+
+**Test.** `InterruptedLoadTest` ends the load's connections, or the stream, after each quarter of the table, under writes.
+
+**Cost.** A resumed load uses one connection and the key's index, and writes the state for each chunk. Its speed was not measured. It needs feature level 2.
