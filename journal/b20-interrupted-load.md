@@ -1,6 +1,7 @@
 # B20: an often interrupted load never ended
 
-An independent reading of the PostgreSQL connector found that each change of leader, lost connection or blocked DDL restarted a load from its first row. It has no script.
+An independent reading of the PostgreSQL connector found that each change of leader, lost connection or blocked DDL restarted a load from its first row
+(tools/repro/postgres/interrupted_load_never_ends.py).
 
 **Cause.** A load had one snapshot and a local spool, and neither survives an interruption.
 

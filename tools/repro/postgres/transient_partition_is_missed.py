@@ -2,7 +2,7 @@
 """A table with rows is attached as a partition and detached while the mirror is stopped. Snapshots in between lack its rows.
 
 A pushed source keeps the snapshot between the two statements. A refusal with 55000 passes.
---control inserts and deletes the same rows instead.
+--control inserts and deletes the same rows instead. --drop drops the partition, on a server that keeps no statistics.
 """
 
 import argparse
@@ -29,6 +29,7 @@ def main() -> tuple[bool, str]:
         server = Server(cluster.directory / "server", arguments.postgres_version)
         cluster.exit_stack.callback(server.remove_server)
         server.initialize_directory()
+        server.append_settings(f"track_counts = {not arguments.drop}")
         server.start_server()
         database = Database(server, "postgres")
         database.execute_sql(*SCHEMA)
@@ -49,8 +50,8 @@ def main() -> tuple[bool, str]:
                              else "ALTER TABLE t ATTACH PARTITION t_2 FOR VALUES FROM (10) TO (20)",
                              "INSERT INTO marker VALUES (1)")
         expected_rows, snapshot = database.execute_sql(QUERY), get_micros()
-        database.execute_sql("DELETE FROM t_3" if arguments.control else "ALTER TABLE t DETACH PARTITION t_2",
-                             "INSERT INTO marker VALUES (2)")
+        removal = "DROP TABLE t_2" if arguments.drop else "ALTER TABLE t DETACH PARTITION t_2"
+        database.execute_sql("DELETE FROM t_3" if arguments.control else removal, "INSERT INTO marker VALUES (2)")
 
         cluster.start_nodes(1)
         cluster.wait_for_sql(1)
