@@ -200,6 +200,33 @@ class FileLoadTest {
     }
 
     @Test
+    void parquetFloatsAndDurationsKeepTheirValues() throws Exception {
+        cluster.execute("ALTER TABLE item ADD scaled numeric(14,4), ADD amount numeric, ADD fee money, ADD at time");
+        Path file = directory.resolve("exact.parquet");
+        Path invalidFile = directory.resolve("negative.parquet");
+        Commands.run(
+                        new ProcessBuilder(
+                                TestTools.findProgram("adbc-client", "python").toString(),
+                                "-",
+                                file.toString(),
+                                invalidFile.toString()),
+                        """
+                        import sys, pyarrow as a, pyarrow.parquet
+                        floats = a.array([1234567.25, 12345.67], a.float32())
+                        for path, seconds in zip(sys.argv[1:], [86400, -1]):
+                            a.parquet.write_table(a.table({"id": [1, 2], "scaled": floats, "amount": floats, "fee": floats,
+                                "at": a.array([1800, seconds], a.duration("s"))}), path)
+                        """)
+                .requireSuccess();
+        load(file).requireSuccess();
+        waitForRows(
+                "SELECT scaled, amount, fee::numeric, at::text FROM item ORDER BY id",
+                "1234567.2500|1234567.25|1234567.25|00:30:00",
+                "12345.6700|12345.67|12345.67|24:00:00");
+        assertThat(load(invalidFile).toString()).contains("load it into an interval column");
+    }
+
+    @Test
     void logOfAShardThatHasNotMigratedUsesFormerColumnNames() throws Exception {
         load(writeFile("rows.csv", "id,note\n1,a\n")).requireSuccess();
         cluster.execute("ALTER TABLE item RENAME note TO remark; ALTER TABLE item DROP price");

@@ -34,7 +34,7 @@ public record SourceReadiness(StatusExchange exchange, NodeResources resources) 
                 rows -> rows.findQueryProblem(source, resources.sourceStatuses().get()));
     }
 
-    /** Describes the tables that the source is loading, or returns null if there is none. */
+    /** Describes the tables that the source is loading or must load again, or returns null if there is none. */
     public @Nullable String findLoadProblem(Catalog catalog, SourceDefinition source) {
         return findLastingProblem(catalog, rows -> rows.findLoadProblem(source));
     }

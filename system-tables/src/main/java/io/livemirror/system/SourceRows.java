@@ -77,7 +77,14 @@ final class SourceRows {
     @Nullable
     String findLoadProblem(SourceDefinition source) {
         List<String> loadingNames = listTableNames(source, TableState.LOADING);
-        return loadingNames.isEmpty() ? null : "it is loading " + String.join(", ", loadingNames);
+        return loadingNames.isEmpty() ? findMissingData(source) : "it is loading " + String.join(", ", loadingNames);
+    }
+
+    private @Nullable String findMissingData(SourceDefinition source) {
+        List<String> tableNames = listTableNames(source, TableState.MISSING_DATA);
+        return tableNames.isEmpty()
+                ? null
+                : "data is missing from " + String.join(", ", tableNames) + " until the source truncates or reloads";
     }
 
     /** A source of which no serving replica answers has no rows. */
@@ -158,10 +165,7 @@ final class SourceRows {
         if (connector != null && connector.error() != null) {
             return connector.error();
         }
-        List<String> tableNames = listTableNames(source, TableState.MISSING_DATA);
-        return status.error() != null || tableNames.isEmpty()
-                ? status.error()
-                : "data is missing from " + String.join(", ", tableNames) + " until the source truncates or reloads";
+        return status.error() != null ? status.error() : findMissingData(source);
     }
 
     private String getState(SourceDefinition source, SourceStatus status, boolean hasError) {

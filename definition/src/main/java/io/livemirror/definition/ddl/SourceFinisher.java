@@ -46,7 +46,7 @@ public final class SourceFinisher {
     private final ProblemFinder queryProblems;
     private final ProblemFinder loadProblems;
 
-    /** {@code queryProblems} finds any failure or load, and {@code loadProblems} only a load. */
+    /** {@code queryProblems} finds any failure or load, and {@code loadProblems} only a table that is loading or missing data. */
     public SourceFinisher(
             CatalogService catalogs,
             ConnectorHost connectors,

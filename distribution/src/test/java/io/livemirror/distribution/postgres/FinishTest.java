@@ -59,6 +59,22 @@ class FinishTest extends MirrorTestBase {
     }
 
     @Test
+    void pushedSourceCannotBeFinishedWhileATableIsMissingData() throws Exception {
+        cluster.execute("CREATE SOURCE pushed");
+        cluster.execute("CREATE TABLE part (id int PRIMARY KEY, amount int, note text)");
+        cluster.ingest("pushed", """
+                {"op":"begin","sequence":1,"commit_timestamp":1}
+                {"op":"update","table":"part","row":{"id":1,"amount":1}}
+                {"op":"commit"}
+                """).requireSuccess();
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT state FROM system.sources WHERE name = 'pushed'"))
+                .containsExactly("error"));
+        assertThatThrownBy(() -> cluster.execute("ALTER SOURCE pushed FINISH")).hasMessageContaining("data is missing");
+        cluster.execute("DROP TABLE part");
+        cluster.execute("ALTER SOURCE pushed FINISH");
+    }
+
+    @Test
     void pushedSourceCannotBeFinishedDuringItsLoad() throws Exception {
         cluster.execute("CREATE SOURCE pushed");
         cluster.ingest("pushed", """

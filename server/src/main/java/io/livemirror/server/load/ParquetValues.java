@@ -14,6 +14,7 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.parquet.column.ColumnReader;
@@ -35,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 /** Converts Parquet values to PostgreSQL's text format. The extreme dates and timestamps are the infinities, as in an export. */
 final class ParquetValues {
     private static final long EPOCH_JULIAN_DAY = 2_440_588;
+    private static final Set<TypeKind> DATETIME_KINDS =
+            Set.of(TypeKind.TIME, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
     private ParquetValues() {}
 
@@ -43,6 +46,9 @@ final class ParquetValues {
             Type field, DataType target, @Nullable ChronoUnit durationUnit) {
         if (durationUnit != null && target.kind() == TypeKind.INTERVAL) {
             return column -> formatDuration(Duration.of(column.getLong(), durationUnit));
+        }
+        if (durationUnit != null && DATETIME_KINDS.contains(target.kind())) {
+            return column -> formatTimeOfDay(Duration.of(column.getLong(), durationUnit), target);
         }
         Function<ColumnReader, String> formatter = createFormatter(field, target);
         if (target.kind() == TypeKind.MONEY && !isString(field)) {
@@ -125,7 +131,42 @@ final class ParquetValues {
             return Long.toString((long) value);
         }
         String text = formatValue(target.kind() == TypeKind.DOUBLE ? DataType.DOUBLE : fileType, value);
-        return target.kind() == TypeKind.MONEY && Double.isFinite(value) ? new BigDecimal(text).toPlainString() : text;
+        if (!Double.isFinite(value) || (target.kind() != TypeKind.NUMERIC && target.kind() != TypeKind.MONEY)) {
+            return text;
+        }
+        BigDecimal exact = new BigDecimal(value);
+        BigDecimal shortest = new BigDecimal(text);
+        return (isExactDecimal(exact, shortest, fileType, target) ? exact : shortest).toPlainString();
+    }
+
+    /**
+     * Returns whether a float is a decimal such as 1234567.25, whose shortest digits are another number. The exact value of
+     * a rounded decimal such as 19.99 has many more digits, and its shortest digits are the ones that were written.
+     */
+    private static boolean isExactDecimal(BigDecimal exact, BigDecimal shortest, DataType fileType, DataType target) {
+        boolean isReal = fileType.equals(DataType.REAL);
+        int roundTripDigitCount = isReal ? 6 : 15;
+        int maxDigitCount = isReal ? 12 : 20;
+        int digitCount = shortest.stripTrailingZeros().precision();
+        if (digitCount <= roundTripDigitCount || exact.precision() > maxDigitCount) {
+            return false;
+        } else if (target.kind() == TypeKind.MONEY) {
+            return exact.scale() <= MoneyFormat.fromType(target).fractionDigits();
+        }
+        // Most decimals with one more digit survive a round trip too, so only a declared scale overrides them.
+        return target.precision() == DataType.UNSPECIFIED
+                ? digitCount > roundTripDigitCount + 1
+                : exact.scale() <= target.scale();
+    }
+
+    private static String formatTimeOfDay(Duration duration, DataType target) {
+        if (target.kind() != TypeKind.TIME || duration.isNegative() || duration.compareTo(Duration.ofDays(1)) > 0) {
+            throw new LivemirrorException(
+                    SqlState.DATETIME_FIELD_OVERFLOW,
+                    "the duration of %s is not a value of type %s; load it into an interval column"
+                            .formatted(formatDuration(duration), target.formatName()));
+        }
+        return formatValue(DataType.TIME, toMicros(duration.toNanos(), LogicalTypeAnnotation.TimeUnit.NANOS));
     }
 
     private static String formatDuration(Duration duration) {

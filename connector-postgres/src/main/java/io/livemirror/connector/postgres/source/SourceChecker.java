@@ -9,6 +9,13 @@ import java.util.List;
 public final class SourceChecker {
     private static final int MIN_MAJOR_VERSION = 15;
 
+    /** The administrative functions that the connector calls, which a hardened server can have revoked from PUBLIC. */
+    private static final String REQUIRED_FUNCTIONS = """
+            pg_advisory_lock_shared(int,int) pg_advisory_xact_lock_shared(int,int) pg_try_advisory_xact_lock(int,int)
+            pg_blocking_pids(int) pg_lock_status() pg_stat_get_activity(int) pg_terminate_backend(int,bigint)
+            pg_export_snapshot() pg_relation_size(regclass) pg_relation_size(regclass,text) pg_drop_replication_slot(name)
+            pg_current_wal_lsn() pg_current_wal_insert_lsn() pg_current_wal_flush_lsn()""";
+
     /**
      * The result of a check. Each message says how to fix what it reports.
      *
@@ -39,6 +46,7 @@ public final class SourceChecker {
                 return checker.report;
             }
             checker.checkSettings();
+            checker.checkRole();
             if (checker.report.problems.isEmpty()) {
                 checker.checkReplicationLogin(server);
             }
@@ -74,6 +82,22 @@ public final class SourceChecker {
         if (testCondition("current_setting('max_slot_wal_keep_size') = '-1'")) {
             report.warnings.add(
                     "max_slot_wal_keep_size is unlimited, so a stopped mirror can fill the source's disk; set a limit");
+        }
+    }
+
+    private void checkRole() throws SQLException {
+        report.problems.addAll(connection.queryRows("""
+                SELECT format('the role cannot call %s; run GRANT EXECUTE ON FUNCTION %s TO %I', proname, oid::regprocedure, current_user)
+                FROM pg_proc WHERE NOT has_function_privilege(oid, 'EXECUTE')
+                  AND (oid = ANY (regexp_split_to_array(?, '\\s')::regprocedure[]) OR proname = 'pg_create_logical_replication_slot')
+                UNION ALL
+                SELECT format('the role changes to %I at login, which lacks REPLICATION; run ALTER ROLE %I IN DATABASE %I SET role = none',
+                              current_user, session_user, current_database())
+                FROM pg_roles WHERE rolreplication OR rolsuper
+                HAVING bool_or(rolname = session_user) AND NOT bool_or(rolname = current_user)""", row -> row.getString(1), REQUIRED_FUNCTIONS));
+        if (!LockWatchdog.canPollOnServer(connection)) {
+            report.warnings.add(
+                    "the role cannot call pg_sleep, so a load can block DDL while the mirror's node is stalled; grant it EXECUTE on pg_sleep");
         }
     }
 

@@ -1,0 +1,55 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A role with restricted privileges is either mirrored, or refused by the check with a remedy. */
+class SourcePrivilegeTest extends MirrorTestBase {
+    private String createStatement;
+
+    @BeforeEach
+    void createRole() throws Exception {
+        shard.execute(
+                "CREATE TABLE item (id int PRIMARY KEY, body text); INSERT INTO item VALUES (0)",
+                "CREATE ROLE %s LOGIN REPLICATION PASSWORD 'secret' IN ROLE pg_read_all_data".formatted(shard.name()));
+        createStatement = shard.formatCreateSource().replace("//postgres:", "//" + shard.name() + ":");
+    }
+
+    @Test
+    void loadWithoutPgSleepCompletesAndYieldsToDdl() throws Exception {
+        shard.execute(
+                "REVOKE EXECUTE ON FUNCTION pg_sleep FROM PUBLIC",
+                "INSERT INTO item SELECT id, repeat('x', 1000) FROM generate_series(1, 50000) id");
+        cluster.execute(createStatement + " WITH (load_rows_per_second = 100)");
+        waitUntil(() -> assertThat(shard.queryRows("SELECT 1 FROM pg_stat_progress_copy"))
+                .isNotEmpty());
+        shard.execute("SET lock_timeout = '1min'; TRUNCATE item; INSERT INTO item VALUES (1)");
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pg_terminate_backend(integer,bigint)", "pg_blocking_pids(integer)"})
+    void checkNamesARevokedFunction(String signature) throws Exception {
+        shard.execute("REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC".formatted(signature));
+        assertRemedyWorks("GRANT EXECUTE ON FUNCTION %s TO %s".formatted(signature, shard.name()));
+    }
+
+    @Test
+    void checkRefusesADefaultRoleWithoutReplication() throws Exception {
+        shard.execute("ALTER ROLE %s SET role = pg_read_all_data".formatted(shard.name()));
+        assertRemedyWorks("ALTER ROLE %1$s IN DATABASE %1$s SET role = none".formatted(shard.name()));
+    }
+
+    private void assertRemedyWorks(String remedy) throws Exception {
+        assertThatThrownBy(() -> cluster.execute(createStatement)).hasMessageContaining(remedy);
+        shard.execute(remedy);
+        cluster.execute(createStatement);
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+}
