@@ -10,6 +10,7 @@ import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class DataFile {
         final AtomicReferenceArray<@Nullable FileColumn> columns;
 
         final AtomicInteger createdCount = new AtomicInteger();
+        final WeakReference<FooterBudget.Entry> reference = new WeakReference<>(this);
         volatile boolean isReferenced;
 
         @SuppressWarnings("ByteBufferBackingArray")
@@ -72,6 +74,11 @@ public final class DataFile {
                 index++;
             }
             return index == columnIds.length ? -1 : index;
+        }
+
+        @Override
+        public WeakReference<FooterBudget.Entry> getReference() {
+            return reference;
         }
 
         @Override
@@ -304,6 +311,8 @@ public final class DataFile {
         Footer footer = loadedFooter;
         if (previous != null && footer != null) {
             previous.removeEntry(footer);
+            // Replay's scratch space can still refer to a closed file.
+            loadedFooter = null;
         }
         for (int index = 0; footer != null && index < footer.columnIds.length; index++) {
             FileColumn column = footer.columns.get(index);

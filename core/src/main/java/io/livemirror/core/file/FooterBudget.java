@@ -1,5 +1,6 @@
 package io.livemirror.core.file;
 
+import java.lang.ref.WeakReference;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,13 +15,16 @@ public final class FooterBudget {
             new FooterBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
 
     private final long limitBytes;
-    /** In the order of a clock sweep. */
-    private final SequencedMap<Entry, Long> bytesByEntry = new LinkedHashMap<>();
+    /** In the order of a clock sweep. Weak, so that a file that is never closed does not keep its whole store reachable. */
+    private final SequencedMap<WeakReference<Entry>, Long> bytesByEntry = new LinkedHashMap<>();
 
     private long usedBytes;
 
     /** A loaded footer. The budget calls these methods under its lock. */
     interface Entry {
+        /** Returns the same reference to this entry at each call. */
+        WeakReference<Entry> getReference();
+
         long estimateHeapBytes();
 
         /** Returns whether the footer has been used since the last call. */
@@ -49,19 +53,22 @@ public final class FooterBudget {
         long byteCount = entry.estimateHeapBytes();
         int skippableCount = bytesByEntry.size();
         while (usedBytes + byteCount > limitBytes && !bytesByEntry.isEmpty()) {
-            Map.Entry<Entry, Long> oldest = bytesByEntry.firstEntry();
-            if (oldest.getKey().clearReferenced() && skippableCount-- > 0) {
+            Map.Entry<WeakReference<Entry>, Long> oldest = bytesByEntry.pollFirstEntry();
+            Entry victim = oldest.getKey().get();
+            if (victim != null && victim.clearReferenced() && skippableCount-- > 0) {
                 bytesByEntry.putLast(oldest.getKey(), oldest.getValue());
-            } else {
-                removeEntry(oldest.getKey());
-                oldest.getKey().evictFooter();
+                continue;
+            }
+            usedBytes -= oldest.getValue();
+            if (victim != null) {
+                victim.evictFooter();
             }
         }
-        bytesByEntry.put(entry, byteCount);
+        bytesByEntry.put(entry.getReference(), byteCount);
         usedBytes += byteCount;
     }
 
     synchronized void removeEntry(Entry entry) {
-        usedBytes -= Objects.requireNonNullElse(bytesByEntry.remove(entry), 0L);
+        usedBytes -= Objects.requireNonNullElse(bytesByEntry.remove(entry.getReference()), 0L);
     }
 }

@@ -3,6 +3,7 @@ package io.livemirror.storage.maintenance;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
 import io.livemirror.storage.object.RangeObject;
+import io.livemirror.storage.snapshot.PinSet;
 import io.livemirror.storage.snapshot.RecentChanges;
 import io.livemirror.storage.snapshot.RetiredParts.RetiredGroup;
 import io.livemirror.storage.table.SourceContext;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Visits the tables of one store on the replay thread, one per step, to collect garbage and to start jobs. A round visits
@@ -63,6 +65,8 @@ public final class MaintenanceScheduler {
     private long checkpointTimestamp = Long.MAX_VALUE;
     private long lastRoundNanos;
     private long lastBufferRoundNanos;
+    private @Nullable PinSet sharedPins;
+    private long sharedPinsHorizon;
     private long roundCount;
     private long accountedHistoryBytes;
     private long accountedRetiredBytes;
@@ -162,7 +166,12 @@ public final class MaintenanceScheduler {
                         >= extendInterval(
                                 intervalNanos, tables.getBufferedTables().size())) {
             lastBufferRoundNanos = nowNanos;
-            tables.getBufferedTables().forEach(table -> dueEntries.add(getEntry(table)));
+            for (TableStore table : tables.getBufferedTables()) {
+                TableEntry entry = getEntry(table);
+                if (entry.maintenance.canFreeBuffers(pressure, nowNanos)) {
+                    dueEntries.add(entry);
+                }
+            }
         }
         if (!dueEntries.isEmpty()) {
             visitTable(dueEntries.removeFirst(), nowNanos, isCheckpointWaiting);
@@ -188,6 +197,7 @@ public final class MaintenanceScheduler {
 
     private void startRound(long nowNanos) {
         roundCount++;
+        sharedPins = null;
         context.jobs().startBatch();
         tables.drainChangedTables(this::recordChange);
         queueWatchedTables(nowNanos);
@@ -242,8 +252,7 @@ public final class MaintenanceScheduler {
         expireRetention(entry.table.getVersion().changes(), nowNanos);
         entry.lastVisitNanos = nowNanos;
         entry.visitedNextRowId = entry.table.getNextRowId();
-        HistoryCollector collector =
-                new HistoryCollector(source, source.snapshots().capturePins());
+        HistoryCollector collector = new HistoryCollector(source, capturePinsForVisit());
         boolean isContinuation = entry.dueGroupCount > 0;
         int dueGroupCount = isContinuation ? entry.dueGroupCount : HistoryCollector.countDueGroups(entry.table);
         entry.dueGroupCount = collector.collectTable(entry.table, dueGroupCount, checkpointTimestamp);
@@ -260,6 +269,17 @@ public final class MaintenanceScheduler {
         if (entry.hasRemainingWork()) {
             watchedEntries.add(entry);
         }
+    }
+
+    /** The visits of many tables share one capture, which stays valid until the horizon advances. */
+    private PinSet capturePinsForVisit() {
+        long horizon = source.snapshots().getHorizon();
+        PinSet pins = sharedPins == null || horizon != sharedPinsHorizon
+                ? source.snapshots().capturePins()
+                : sharedPins;
+        sharedPins = dueEntries.size() > MAX_ROUND_TABLE_COUNT ? pins : null;
+        sharedPinsHorizon = horizon;
+        return pins;
     }
 
     private void expireRetention(RecentChanges changes, long nowNanos) {

@@ -7,6 +7,7 @@ import io.livemirror.storage.memory.MemoryBudget.Pressure;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.UploadTerm;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.util.HashSet;
@@ -99,6 +100,22 @@ final class TableMaintenance {
      */
     boolean blocksCheckpoint() {
         return flushSlot.isRunning() || localFlushSlot.isRunning() || runAdoptionSlot.isRunning();
+    }
+
+    /** Returns whether {@link #startJobs} might start a flush or a spill now. The end of a running one causes a visit anyway. */
+    boolean canFreeBuffers(Pressure pressure, long nowNanos) {
+        RowGroupList localGroups = table.getTracker().getTotals().localGroups();
+        RowGroup last = localGroups.getLast();
+        return last != null
+                && !flushSlot.isRunning()
+                && (flushSlot.isReady(nowNanos) || localFlushSlot.isReady(nowNanos))
+                && !last.isReserved()
+                && (mustSeal(last, pressure)
+                        || table.isSealed(last)
+                        || (localGroups.getSize() > 1
+                                && localGroups
+                                        .getGroup(localGroups.getSize() - 2)
+                                        .isInMemory()));
     }
 
     /** Returns whether it should be called again at once. */
@@ -196,11 +213,14 @@ final class TableMaintenance {
 
     private void sealBufferIfNeeded(Pressure pressure) {
         RowGroup last = table.getVersion().groups().getLast();
-        if (last != null
-                && (pressure == Pressure.EXHAUSTED
-                        || (pressure == Pressure.HIGH && last.getData().getByteSize() >= MIN_SEALED_BUFFER_BYTES))) {
+        if (last != null && mustSeal(last, pressure)) {
             table.sealBuffer();
         }
+    }
+
+    private static boolean mustSeal(RowGroup buffer, Pressure pressure) {
+        return pressure == Pressure.EXHAUSTED
+                || (pressure == Pressure.HIGH && buffer.getData().getByteSize() >= MIN_SEALED_BUFFER_BYTES);
     }
 
     /** When memory is short because of many small buffers, one request for each would limit replay. */
