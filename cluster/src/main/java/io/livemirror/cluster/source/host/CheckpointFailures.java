@@ -21,7 +21,11 @@ final class CheckpointFailures {
     /** A store can allow reads and refuse writes, so the wait for the first probe doubles each time that one was wrong. */
     private static final long MAX_BACKOFF_MICROS = 32 * PROBE_INTERVAL_MICROS;
 
+    /** After a checkpoint has been due for this long, the store is tested for a stall. */
+    private static final long SLOW_CHECKPOINT_MICROS = TimeUnit.SECONDS.toMicros(2);
+
     private final RaftGroup group;
+    private final StoreProbe storeProbe;
     private final ReplayEnvironment environment;
     private @Nullable String error;
     private long healthyMicros;
@@ -30,8 +34,9 @@ final class CheckpointFailures {
     private boolean wasFailing;
     private boolean isProbing;
 
-    CheckpointFailures(RaftGroup group, ReplayEnvironment environment) {
+    CheckpointFailures(RaftGroup group, ReplayEnvironment environment, StoreProbe storeProbe) {
         this.group = group;
+        this.storeProbe = storeProbe;
         this.environment = environment;
         healthyMicros = environment.clock().getMicros();
     }
@@ -44,6 +49,13 @@ final class CheckpointFailures {
 
     void followSession(@Nullable ReplaySession session) {
         long nowMicros = environment.clock().getMicros();
+        if (session != null
+                && session.getCheckpointError() == null
+                && session.getCheckpointDelayMicros() > SLOW_CHECKPOINT_MICROS
+                && storeProbe.detectStall()) {
+            session.recordCheckpointFailure(new IOException(
+                    "the object store has not answered this node for %d s".formatted(StoreProbe.TIMEOUT_SECONDS)));
+        }
         String current = session == null ? null : session.getCheckpointError();
         if (current == null) {
             healthyMicros = nowMicros;
@@ -64,12 +76,13 @@ final class CheckpointFailures {
 
     private void startProbe() {
         isProbing = true;
+        long deadlineMicros = environment.clock().getMicros() + TimeUnit.SECONDS.toMicros(StoreProbe.TIMEOUT_SECONDS);
         environment.restoreExecutor().execute(() -> {
             boolean isReadable = canListObjects();
             environment.logExecutor().execute(() -> {
                 isProbing = false;
                 nextProbeMicros = environment.clock().getMicros() + PROBE_INTERVAL_MICROS;
-                if (isReadable && !wasFailing && error != null) {
+                if (isReadable && environment.clock().getMicros() <= deadlineMicros && !wasFailing && error != null) {
                     error = null;
                     backoffMicros = Math.min(2 * backoffMicros, MAX_BACKOFF_MICROS);
                 }

@@ -66,6 +66,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private final SteadyClock clock;
     private final ReplicatedLog log;
     private final ReplayEnvironment replayEnvironment;
+    private final StoreProbe storeProbe;
     private final WatermarkExchange exchange;
     private final ClusterPins pins;
     private final IngestEnvironment ingestEnvironment;
@@ -114,6 +115,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 options.checkpointInterval(),
                 new LargeBatchMemory(HeapShare.INGEST.getBytes() / 2),
                 new SharedWindow(options.log().totalWindowBytes()));
+        storeProbe = new StoreProbe(replayEnvironment);
         pins = new ClusterPins(transport, clock, catalog.nodes().keySet(), this, storage, restoreExecutor);
         exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace(), pins);
         objects = new ObjectService(transport, replayEnvironment, catalog, this::findSession);
@@ -369,6 +371,10 @@ public final class SourceNode implements IngestService, ServingStores {
 
     WatermarkExchange getExchange() {
         return exchange;
+    }
+
+    StoreProbe getStoreProbe() {
+        return storeProbe;
     }
 
     ReplayEnvironment getReplayEnvironment() {

@@ -79,7 +79,7 @@ final class SourceReplica {
         tail = new LogTail(group, node.getNodeId(), node.getExchange()::getHorizonMicros);
         ingest = new IngestCoordinator(group, tail, node.getIngestEnvironment());
         recovery = new ReplicaRecovery(node, group, committed);
-        checkpointFailures = new CheckpointFailures(group, node.getReplayEnvironment());
+        checkpointFailures = new CheckpointFailures(group, node.getReplayEnvironment(), node.getStoreProbe());
         stalls = new StallMonitor(group, node.getClock());
         group.setListener(this::advanceReplica);
     }

@@ -77,6 +77,7 @@ public final class ReplaySession {
     private long nextTickMicros;
     private long lastLiveMicros;
     private long progressMicros;
+    private long checkpointDueMicros = Long.MAX_VALUE;
 
     /** The index of the entry that makes this store the uploader, or 0 until {@code uploadControl} has logged it. */
     private long uploadTerm;
@@ -137,7 +138,9 @@ public final class ReplaySession {
             if (isStalled() && appliedIndex < uploadTerm && uploadTerm <= group.getCommitIndex()) {
                 replayer.startUploadingEarly(uploadTerm);
             }
-            replayer.tick(horizonMicros, schedule.isDue(horizonMicros) && uploadTerm > 0 && guard.permitsCheckpoint());
+            boolean isDue = schedule.isDue(horizonMicros) && uploadTerm > 0;
+            checkpointDueMicros = isDue ? Math.min(checkpointDueMicros, clock.getMicros()) : Long.MAX_VALUE;
+            replayer.tick(horizonMicros, isDue && guard.permitsCheckpoint());
         }
     }
 
@@ -207,6 +210,11 @@ public final class ReplaySession {
 
     public void discardUnreadableRows() {
         replayer.execute(SourceStore::discardUnreadableRows);
+    }
+
+    /** Returns for how long this uploader's next checkpoint has been due, or 0. */
+    public long getCheckpointDelayMicros() {
+        return checkpointDueMicros == Long.MAX_VALUE ? 0 : clock.getMicros() - checkpointDueMicros;
     }
 
     public @Nullable String getCheckpointError() {
@@ -279,7 +287,8 @@ public final class ReplaySession {
         }
     }
 
-    private void recordCheckpointFailure(IOException cause) {
+    /** Reports {@code cause} until this uploader has written a checkpoint. */
+    public void recordCheckpointFailure(IOException cause) {
         if (uploadTerm == 0) {
             return;
         }

@@ -21,6 +21,8 @@ final class SimulatedNode implements Clock {
     long maximumWriteNanos = HEALTHY_LATENCY_NANOS;
     long maximumReplayNanos = HEALTHY_LATENCY_NANOS;
     long maximumLowPriorityDelayNanos;
+    /** The delay of each task that may use the object store. */
+    long maximumBackgroundNanos = 20 * Scheduler.MILLISECOND;
     /** The size of the live log above which the disk counts as full. */
     long maxLogBytes = Long.MAX_VALUE;
 

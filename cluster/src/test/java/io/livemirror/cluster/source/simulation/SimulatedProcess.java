@@ -59,7 +59,7 @@ final class SimulatedProcess {
         objectStore = cluster.objectStore;
         cluster.senders.forEach(sender -> savedWatermarksAtStart.put(sender.sourceId, sender.savedWatermarkMicros));
         catalogs = new CatalogService(cluster.objectStore.reliableStore);
-        Executor backgroundExecutor = createExecutor(() -> 20 * Scheduler.MILLISECOND);
+        Executor backgroundExecutor = createExecutor(() -> node.maximumBackgroundNanos);
         engine = new LocalStorageEngine(
                 new StorageConfiguration(
                         Path.of("spill"), node.storageMemoryBytes, 16, 64, 32, 48, Duration.ofMillis(200), 16),
