@@ -121,6 +121,48 @@ class ViewMeaningTest extends ServerTestBase {
         assertThat(client.queryError("TABLE heaviest")).startsWith("55000");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void widerColumnKeepsTheCollationOrIsRefused(boolean hasLevel2) throws IOException {
+        if (hasLevel2) {
+            raiseFeatureLevel();
+        }
+        client.queryRows("""
+                ALTER TABLE parcel ADD name varchar(20) COLLATE "de-x-icu";
+                CREATE VIEW report AS SELECT coalesce(name, 'adler') < 'B' FROM (SELECT) one LEFT JOIN parcel ON true""");
+        assertThat(client.queryRows("TABLE report")).containsExactly("t");
+
+        String reply = client.runQuery("ALTER TABLE parcel ALTER name TYPE varchar(50)")
+                .getFirst();
+
+        assertThat(reply.startsWith("E 2BP01")).isEqualTo(!hasLevel2);
+        assertThat(client.queryRows("TABLE report")).containsExactly("t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_hex(grams) FROM plain",
+                "SELECT id FROM parcel WHERE grams << 20 > 0",
+                "SELECT status FROM parcel GROUP BY status HAVING sum(grams) / 1000 = 1",
+                "SELECT (SELECT sqrt(sum(grams)) FROM plain)::text"
+            })
+    void widerIntegerFailsOnlyAViewWhoseResultDependsOnTheWidth(String query) throws IOException {
+        raiseFeatureLevel();
+        client.queryRows("""
+                CREATE VIEW plain AS SELECT grams FROM parcel;
+                CREATE VIEW harmless AS SELECT sum(grams / 2) > 5 AS is_heavy, max(sqrt(grams)) FROM plain;
+                CREATE VIEW report AS\s""" + query);
+
+        assertThat(client.queryError("BEGIN; DROP VIEW plain CASCADE; CREATE OR REPLACE VIEW report AS "
+                        + query.replace("plain", "parcel") + "; ALTER TABLE parcel ALTER grams TYPE bigint"))
+                .startsWith("2BP01");
+        client.queryRows("ROLLBACK");
+        alterParcel(table -> table.widenColumn("grams", DataType.BIGINT));
+        assertThat(client.queryError("TABLE report")).startsWith("55000").contains("grams");
+        assertThat(client.queryRows("TABLE harmless")).hasSize(1);
+    }
+
     @Test
     void timeConstantsKeepTheirValues() throws IOException {
         raiseFeatureLevel();

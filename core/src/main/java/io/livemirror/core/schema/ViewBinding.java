@@ -3,6 +3,7 @@ package io.livemirror.core.schema;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.type.DataType;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +47,44 @@ public record ViewBinding(@Nullable String timeZoneId, long createdMicros, List<
     /**
      * A used column.
      *
-     * @param id is 0 in a view, whose columns keep their names
+     * @param id is 0 in a view, whose columns keep their names, and once the sources have dropped the column and reused its id
      * @param type is null if it was not known yet
+     * @param backfillId a backfilled column that has taken this one's name, and replaces it once it is dropped
+     * @param sourceTargets by source id, the targets that differ from {@code id} and {@code backfillId} during a migration
      */
     public record Column(
-            int index, int id, String name, @Nullable DataType type) {}
+            int index,
+            int id,
+            String name,
+            @Nullable DataType type,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer backfillId,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Target> sourceTargets) {
+        public Column {
+            sourceTargets = Map.copyOf(Objects.requireNonNullElse(sourceTargets, Map.of()));
+        }
+
+        public static Column of(int index, int id, String name, @Nullable DataType type) {
+            return new Column(index, id, name, type, null, Map.of());
+        }
+
+        public Target getTarget(int sourceId) {
+            return sourceTargets.getOrDefault(sourceId, new Target(id, backfillId));
+        }
+
+        /** {@code targets} has each source of the table by id. They are stored only while they differ. */
+        public Column withTargets(Map<Integer, Target> targets) {
+            List<Target> distinct = targets.values().stream().distinct().toList();
+            return distinct.size() == 1
+                    ? new Column(index, distinct.getFirst().id, name, type, distinct.getFirst().backfillId, Map.of())
+                    : new Column(index, id, name, type, backfillId, targets);
+        }
+    }
+
+    /** The mirrored columns that have one source's values of a {@link Column}. */
+    public record Target(int id, @Nullable Integer backfillId) {}
 
     public @Nullable Reference findReference(@Nullable String schemaName, String name) {
         return references.stream()

@@ -3,7 +3,9 @@ package io.livemirror.definition.relation;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -16,6 +18,7 @@ import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,7 +74,7 @@ public final class ViewBindings {
                 for (ColumnSchema column : table.schema().columns()) {
                     boolean isTypeKnown =
                             hasFinalTypes || !column.type().getStoredType().equals(DataType.TEXT);
-                    columns.add(new ViewBinding.Column(
+                    columns.add(ViewBinding.Column.of(
                             columns.size(), column.id(), column.name(), isTypeKnown ? column.type() : null));
                 }
             }
@@ -79,7 +82,7 @@ public final class ViewBindings {
                 CatalogLookup.bindViewColumns(
                                 catalog, Objects.requireNonNull(catalog.findView(view.schemaName(), view.name())))
                         .forEach(column ->
-                                columns.add(new ViewBinding.Column(columns.size(), 0, column.name(), column.type())));
+                                columns.add(ViewBinding.Column.of(columns.size(), 0, column.name(), column.type())));
             case Relation.VirtualTable _ -> {}
         }
         return columns;
@@ -139,37 +142,47 @@ public final class ViewBindings {
 
     static Relation.View createRelation(Catalog catalog, ViewDefinition view) {
         ViewBinding binding = view.binding();
-        if (binding != null && !catalog.bindings().origins().isEmpty()) {
+        if (binding != null) {
             binding = binding.withReferences(binding.references().stream()
-                    .map(reference -> followReplacements(catalog, view, reference))
+                    .map(reference -> resolveColumns(catalog, view, reference))
                     .toList());
         }
         return new Relation.View(view.schemaName(), view.name(), view.columnNames(), view.queryText(), binding);
     }
 
-    /**
-     * A source replaces a column online by adding one, filling it, dropping the old one and renaming the new one. A column
-     * that is older than the view, or was added under the same name, is not such a replacement.
-     */
-    private static ViewBinding.Reference followReplacements(
+    /** Returns {@code reference} with the id to read for each column. It keeps the sources' targets only if they disagree. */
+    private static ViewBinding.Reference resolveColumns(
             Catalog catalog, ViewDefinition view, ViewBinding.Reference reference) {
         TableDefinition table = reference.relationIndex() < 0
                 ? null
                 : catalog.tables().get(view.referencedRelationIds().get(reference.relationIndex()));
-        if (table == null || table.nextColumnId() == reference.nextColumnId()) {
-            return reference;
+        return table == null
+                ? reference
+                : reference.withColumns(reference.columns().stream()
+                        .map(column -> resolveColumn(catalog, table.schema(), column))
+                        .toList());
+    }
+
+    private static ViewBinding.Column resolveColumn(Catalog catalog, TableSchema table, ViewBinding.Column column) {
+        if (column.backfillId() == null && column.sourceTargets().isEmpty()) {
+            return column;
         }
-        TableSchema schema = HiddenColumns.removeFrom(table.schema());
-        Map<String, Integer> renamedIds =
-                catalog.bindings().getOrigin(schema.id()).formerColumnIds();
-        return reference.withColumns(reference.columns().stream()
-                .map(column -> {
-                    int index = schema.findColumnIndex(column.id()) < 0 ? schema.findColumnIndex(column.name()) : -1;
-                    int newId = index < 0 ? 0 : schema.columns().get(index).id();
-                    return newId >= reference.nextColumnId() && renamedIds.containsValue(newId)
-                            ? new ViewBinding.Column(column.index(), newId, column.name(), column.type())
-                            : column;
-                })
-                .toList());
+        TableSchema visible = HiddenColumns.removeFrom(table);
+        TableOrigin origin = catalog.bindings().getOrigin(table.id());
+        Map<Integer, ViewBinding.Target> targets = new HashMap<>();
+        for (SourceDefinition source : catalog.sources().values()) {
+            if (origin.findBinding(source.id()) == null || (source.staged() && !origin.createdStaged())) {
+                continue;
+            }
+            ViewBinding.Target target = column.getTarget(source.id());
+            int id = target.backfillId() != null && visible.findColumnIndex(target.id()) < 0
+                    ? target.backfillId()
+                    : target.id();
+            if (table.findColumnIndex(id) < 0) {
+                return ViewBinding.Column.of(column.index(), 0, column.name(), column.type());
+            }
+            targets.put(source.id(), new ViewBinding.Target(id, null));
+        }
+        return column.withTargets(targets);
     }
 }

@@ -35,11 +35,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One expansion of a view, in which its names and constants mean what its {@link ViewBinding} has recorded. */
 public final class ViewExpansion {
+    private static final Set<String> BIT_FUNCTION_NAMES = Set.of("to_hex", "to_oct", "to_bin", "<<", ">>");
+
     private final BindingContext context;
     private final Relation.View view;
 
     /** What has happened to each column whose new type would change the meaning of an expression. */
     private final Map<Expression, String> retypedColumns = new HashMap<>();
+
+    /** An integer column whose width has changed. */
+    private @Nullable String resizedColumnName;
+
+    private boolean usesRecordedTypes;
 
     /** A column that has been dropped. It stays in its scan, so that only a plan that needs its values fails. */
     public record DroppedColumn(int tableId, int columnId, String viewName, String problem) {
@@ -72,14 +79,18 @@ public final class ViewExpansion {
         TableSchema schema = table.schema();
         List<ColumnSchema> columns = new ArrayList<>(schema.columns());
         for (ViewBinding.Column column : reference.columns()) {
-            if (schema.findColumnIndex(column.id()) < 0) {
+            int columnId = getScannedId(column);
+            if (schema.findColumnIndex(columnId) < 0) {
                 DataType type = Objects.requireNonNullElse(column.type(), DataType.TEXT);
-                columns.add(new ColumnSchema(column.id(), "........dropped." + column.id(), type, true, null));
+                columns.add(new ColumnSchema(columnId, "........dropped." + columnId, type, true, null));
                 context.droppedColumns.add(new DroppedColumn(
                         schema.id(),
-                        column.id(),
+                        columnId,
                         view.name(),
-                        describeColumn(reference, column) + " has been dropped"));
+                        describeColumn(reference, column)
+                                + (column.sourceTargets().isEmpty()
+                                        ? " has been dropped"
+                                        : " has a new name on only some shards; or retry when all have migrated")));
             }
         }
         return new Relation.MirroredTable(
@@ -94,6 +105,11 @@ public final class ViewExpansion {
                 table.referenceSourceName());
     }
 
+    /** Returns an id that no table has if no single column has the values of {@code column}. */
+    private static int getScannedId(ViewBinding.Column column) {
+        return column.id() != 0 && column.sourceTargets().isEmpty() ? column.id() : Integer.MAX_VALUE - column.index();
+    }
+
     /** Returns the columns of {@code relation} with their recorded names and positions. No name refers to an unused one. */
     List<NamedColumn> restoreColumns(Relation relation, List<NamedColumn> current, ViewBinding.Reference reference) {
         List<NamedColumn> columns = new ArrayList<>();
@@ -102,7 +118,7 @@ public final class ViewExpansion {
         }
         for (ViewBinding.Column recorded : reference.columns()) {
             NamedColumn column = relation instanceof Relation.MirroredTable table
-                    ? current.get(table.schema().findColumnIndex(recorded.id()))
+                    ? current.get(table.schema().findColumnIndex(getScannedId(recorded)))
                     : Scope.findColumn(current, recorded.name());
             if (column == null) {
                 throw createOutdatedError(describeColumn(reference, recorded) + " has been dropped");
@@ -116,6 +132,8 @@ public final class ViewExpansion {
                                         describeColumn(reference, recorded),
                                         recorded.type().formatName(),
                                         type.formatName()));
+            } else if (recorded.type() != null) {
+                column = restoreType(column, recorded.type());
             }
             columns.set(recorded.index(), column.withName(recorded.name()));
         }
@@ -123,14 +141,38 @@ public final class ViewExpansion {
         return columns;
     }
 
+    /** A change of a column's length resets its collation. The view keeps the one that it has recorded. */
+    private NamedColumn restoreType(NamedColumn column, DataType recordedType) {
+        DataType type = column.value().type();
+        boolean isResized = type.getScalarKind().isInteger() && type.getScalarKind() != recordedType.getScalarKind();
+        if (isResized) {
+            resizedColumnName = column.name();
+        }
+        DataType restored =
+                isResized && usesRecordedTypes ? recordedType : type.withCollation(recordedType.findCollation());
+        return restored.equals(type)
+                ? column
+                : new NamedColumn(
+                        column.name(),
+                        Coercions.castExplicitly(column.value(), restored),
+                        column.fields(),
+                        column.isHidden(),
+                        column.readRecorder());
+    }
+
     BoundQuery bindQuery() {
         // A scalar subquery moves to the statement's outermost level.
         List<BindingContext.InitialQuery> outermostQueries = context.getOutermostQueries();
         int previousCount = outermostQueries.size();
-        BoundQuery query = new QueryBinder(context)
-                .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY);
+        BoundQuery query = bindText();
         if (view.binding() == null) {
             return query;
+        }
+        if (resizedColumnName != null
+                && context.openViews.stream().noneMatch(open -> open.usesRecordedTypes)
+                && !listWidthDependentCalls(true).equals(listWidthDependentCalls(false))) {
+            throw createOutdatedError(
+                    "column \"" + resizedColumnName + "\" has an integer type that changes a result of the view");
         }
         outermostQueries
                 .subList(previousCount, outermostQueries.size())
@@ -138,6 +180,39 @@ public final class ViewExpansion {
                         (BindReference) OperatorRewriter.mapExpressions(initial.operator(), this::restoreMeaning),
                         initial.plan().rewriteExpressions(this::restoreMeaning)));
         return query.withPlan(query.plan().rewriteExpressions(this::restoreMeaning));
+    }
+
+    private BoundQuery bindText() {
+        return new QueryBinder(context)
+                .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY);
+    }
+
+    /** Returns the overloads that an integer's width can select. For example, {@code sum(x) / 2} truncates unless x is a bigint. */
+    private List<String> listWidthDependentCalls(boolean restoresTypes) {
+        List<BindingContext.InitialQuery> outermostQueries = context.getOutermostQueries();
+        int previousCount = outermostQueries.size();
+        usesRecordedTypes = restoresTypes;
+        List<Expression> expressions = new ArrayList<>(bindText().plan().listExpressions());
+        usesRecordedTypes = false;
+        while (outermostQueries.size() > previousCount) {
+            expressions.addAll(outermostQueries.removeLast().plan().listExpressions());
+        }
+        List<String> signatures = new ArrayList<>();
+        for (Expression expression : expressions) {
+            Expressions.visitNodes(expression, node -> {
+                if (node instanceof Expression.Call call) {
+                    TypeKind kind = call.type().kind();
+                    if (BIT_FUNCTION_NAMES.contains(call.name())) {
+                        signatures.add(
+                                call.name() + call.arguments().getFirst().type().kind());
+                    } else if (kind.isFloatingPoint()
+                            || (kind.isInteger() && call.name().equals("/"))) {
+                        signatures.add(call.name());
+                    }
+                }
+            });
+        }
+        return signatures.stream().sorted().toList();
     }
 
     /** Resolves the regclass, date and time constants as of the view's creation, and fails for an operand whose type has changed. */

@@ -31,6 +31,7 @@ final class ColumnMatcher {
     private final PublishedTable table;
     private final @Nullable TableMapping previous;
     private final List<TableBinding> peers;
+    private final ColumnLineage lineage;
     private final Map<Integer, Integer> columnIds = new HashMap<>();
 
     /** The dropped columns that a new column must not take over. */
@@ -42,6 +43,7 @@ final class ColumnMatcher {
         this.table = table;
         this.previous = previous;
         peers = mirrored.listPeerBindings();
+        lineage = new ColumnLineage(mirrored);
     }
 
     /** Returns the column id for each {@code attnum}, or 0 for an excluded column. It adds the columns that are missing. */
@@ -63,25 +65,21 @@ final class ColumnMatcher {
         table.columns().forEach(this::followFormerName);
         transientNames.forEach(this::followTransientName);
         listUnmatched().forEach(this::addColumn);
+        table.columns().forEach(this::recordLineage);
         table.columns().forEach(this::recordRename);
         table.columns().forEach(this::recordReplacement);
         return columnIds;
     }
 
-    /** Returns, by mirrored column, the one whose values replace those of a column that the source still has, unlike a backfill. */
+    ColumnLineage getLineage() {
+        return lineage;
+    }
+
+    /** Returns, by mirrored column, the one whose values replace its own, or 0 for those of a new column. */
     Map<Integer, Integer> mapExchangedColumns() {
-        Set<Integer> survivingIds =
-                table.columns().stream().map(this::getPreviousId).collect(Collectors.toSet());
-        Map<Integer, Integer> fromIds = new HashMap<>();
-        for (PublishedColumn column : table.columns()) {
-            int columnId = columnIds.getOrDefault(column.number(), 0);
-            if (!getPreviousName(column).equals(column.name())
-                    && columnId != getPreviousId(column)
-                    && survivingIds.contains(columnId)) {
-                fromIds.put(columnId, getPreviousId(column));
-            }
-        }
-        return fromIds;
+        return table.columns().stream()
+                .filter(this::isReplacement)
+                .collect(Collectors.toMap(column -> columnIds.getOrDefault(column.number(), 0), this::getPreviousId));
     }
 
     /**
@@ -188,13 +186,33 @@ final class ColumnMatcher {
     }
 
     private void recordReplacement(PublishedColumn column) {
+        if (isReplacement(column)) {
+            mirrored.recordReplacement(columnIds.getOrDefault(column.number(), 0));
+        }
+    }
+
+    /** Returns whether {@code column} takes over a mirrored column that another of the source's columns has filled. */
+    private boolean isReplacement(PublishedColumn column) {
         int columnId = columnIds.getOrDefault(column.number(), 0);
-        if (previous != null
+        return previous != null
                 && columnId != 0
                 && columnId != getPreviousId(column)
                 && (mirrored.oldBinding.releasedColumnIds().contains(columnId)
-                        || previous.columnIds().containsValue(columnId))) {
-            mirrored.recordReplacement(columnId);
+                        || previous.columnIds().containsValue(columnId));
+    }
+
+    private void recordLineage(PublishedColumn column) {
+        int previousId = getPreviousId(column);
+        int columnId = columnIds.getOrDefault(column.number(), 0);
+        if (isReplacement(column)) {
+            lineage.reusedIds.add(columnId);
+        }
+        if (previousId != 0) {
+            lineage.movedIds.put(previousId, columnId);
+        }
+        int namesakeId = mirrored.findLastColumnId(column.name());
+        if (namesakeId != 0 && !getPreviousName(column).equals(column.name())) {
+            lineage.successors.put(namesakeId, new ColumnLineage.Successor(previousId, columnId));
         }
     }
 

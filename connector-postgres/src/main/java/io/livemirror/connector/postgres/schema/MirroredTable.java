@@ -142,6 +142,12 @@ final class MirroredTable {
         }
     }
 
+    /** Returns the column that most recently had {@code name} before this edit, even if it has been dropped, or 0. */
+    int findLastColumnId(String name) {
+        int columnId = oldBinding.findColumnId(name);
+        return columnId != 0 ? columnId : definition.formerColumnIds().getOrDefault(name, 0);
+    }
+
     int addHiddenColumn(DataType type, @Nullable String defaultText) {
         editor.addColumn(new ColumnSchema(0, HiddenColumns.formatName(0), type, true, defaultText));
         int columnId = editor.getColumns().getLast().id();

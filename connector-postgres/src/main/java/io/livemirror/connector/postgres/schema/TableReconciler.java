@@ -170,6 +170,7 @@ final class TableReconciler {
         storeTable(isUnseen
                 || !fills.isEmpty()
                 || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));
+        matcher.getLineage().updateViews(catalog, tableId, input.sourceId());
         TableMapping mapping = new TableMapping(
                 table,
                 tableId,
