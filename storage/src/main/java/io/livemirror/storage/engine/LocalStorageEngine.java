@@ -115,7 +115,7 @@ public final class LocalStorageEngine implements StorageEngine {
                 }
             }
             return store;
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             store.close();
             throw e;
         }
