@@ -19,11 +19,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Compares written and generated queries with PostgreSQL, on one source and on several. The system properties {@code
- * queries.seed} and {@code queries.count} choose the generated ones.
+ * queries.seed}, {@code queries.count} and {@code queries.evaluationCount} choose the generated ones.
  */
 class QueryStructureTest {
     private static final long SEED = Long.getLong("queries.seed", 1);
     private static final int QUERY_COUNT = Integer.getInteger("queries.count", 600);
+    private static final int EVALUATION_QUERY_COUNT = Integer.getInteger("queries.evaluationCount", 400);
     private static final Map<String, Integer> ROW_COUNTS = Map.of("a", 14, "b", 9, "c", 5, "large", 60, "empty", 0);
 
     @ParameterizedTest
@@ -59,6 +60,10 @@ class QueryStructureTest {
         QueryStructureGenerator generator = new QueryStructureGenerator(seed);
         for (int index = 0; index < queryCount; index++) {
             databases.compareQuery(generator.generateQuery(), false, Set.of(Verdict.SAME_ROWS, Verdict.NO_REFERENCE));
+        }
+        for (int index = 0; index < EVALUATION_QUERY_COUNT; index++) {
+            GeneratedQuery query = EvaluationGenerator.generateQuery(seed * 1_000_000 + index);
+            databases.compareQuery(query.sql(), query.isOrdered(), Set.of(Verdict.SAME_ROWS));
         }
     }
 

@@ -304,3 +304,21 @@ SELECT percentile_disc(k / 9.0) WITHIN GROUP (ORDER BY x) FROM a GROUP BY ROLLUP
 SELECT k, percentile_disc(k / 9.0) WITHIN GROUP (ORDER BY x) FROM a GROUP BY k
 SELECT count(*) FROM large l WHERE EXISTS (SELECT FROM (SELECT id FROM large ORDER BY random() LIMIT 30) s WHERE s.id = l.id)
 SELECT a.id, b.id FROM a FULL JOIN b ON a.k = b.k AND CASE WHEN a.x > 1 THEN b.y + 1 IN (SELECT y FROM c) END
+-- A subquery fails if a row evaluates it, and only then
+SELECT CASE WHEN id = 3 THEN (SELECT 1 / min(id) FROM b) END FROM a
+SELECT id FROM a WHERE id <> 3 OR k = (SELECT id FROM b)
+SELECT CASE WHEN id = 3 THEN (SELECT (SELECT ln(min(id)) FROM b) FROM c LIMIT 1) END FROM a
+SELECT sum((SELECT id FROM b)) FILTER (WHERE id = 3) FROM a
+SELECT id FROM a LIMIT (SELECT id FROM b)
+SELECT CASE WHEN id < 3 THEN (SELECT sum(6 / b.id) FROM b WHERE b.id = a.id) END FROM a
+SELECT CASE WHEN id = 13 THEN id IN (SELECT 6 / id FROM b) END FROM a
+SELECT CASE WHEN id = 3 THEN (SELECT id FROM large l WHERE l.k = a.k) END FROM a
+WITH m AS MATERIALIZED (SELECT 1 / min(id) AS v FROM b) SELECT CASE WHEN id = 3 THEN (TABLE m) END FROM a
+WITH m AS MATERIALIZED (SELECT 1 / min(id) AS v FROM b) SELECT CASE WHEN id < 0 THEN (TABLE m) END FROM a
+SELECT (SELECT id FROM b) FROM empty
+-- Results that only look alike
+SELECT p.n, q.n FROM (SELECT count(*) AS n FROM a) p, (SELECT count(*) AS n FROM b) q GROUP BY p.n, q.n
+SELECT p.n FROM (SELECT row_number() OVER () AS n FROM c) p, (SELECT row_number() OVER () AS n FROM b) q ORDER BY q.n, p.n -- ordered
+SELECT (SELECT y FROM a WHERE a.id = l.k) FROM large l GROUP BY (SELECT x FROM a WHERE a.id = l.k)
+SELECT (SELECT y FROM a WHERE id = l.k) FROM large l GROUP BY (SELECT y FROM b WHERE id = l.k)
+SELECT id, x > 0 AND (k, 6 / x) IN (SELECT k, y FROM a), x = 0 OR (y, 6 / x) NOT IN (SELECT y, x FROM b WHERE b.k = l.k) FROM large l

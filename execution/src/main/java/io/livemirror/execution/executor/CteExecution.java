@@ -1,5 +1,6 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
@@ -25,8 +26,16 @@ final class CteExecution {
     private CteExecution() {}
 
     static void executeWith(With node, NodeRun run) {
-        run.outputInput(
-                node.body(), run.scope().withCte(node.cteId(), run.collectRows(node.definition(), run.scope())));
+        ExecutionScope scope = run.scope();
+        try {
+            scope = scope.withCte(node.cteId(), run.collectRows(node.definition(), scope));
+        } catch (LivemirrorException error) {
+            if (!SubqueryExecution.isDeferrable(error)) {
+                throw error;
+            }
+            scope = scope.withCteError(node.cteId(), error);
+        }
+        run.outputInput(node.body(), scope);
     }
 
     /** Outputs each iteration before it computes the next, so that a LIMIT can end an unbounded recursion. */

@@ -1,11 +1,11 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expressions;
-import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.join.HashJoin;
 import io.livemirror.execution.plan.PlanNode;
@@ -16,36 +16,53 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the enclosing plan nodes have bound for a subtree. Immutable.
  *
  * @param sessionContext folds parameters and stable functions; null in a fragment, where they are already folded
+ * @param cteErrors the error of each WITH query that has failed, which only a scan of it raises
  * @param sharedJoins joins whose tables are already built, by the identity of their nodes
  */
 record ExecutionScope(
         @Nullable EvaluationContext sessionContext,
         List<PinnedSource> sources,
-        Map<Integer, Literal> references,
+        Map<Integer, Expression> references,
         Map<Integer, RowBuffer> ctes,
+        Map<Integer, LivemirrorException> cteErrors,
         IdentityHashMap<Join, HashJoin> sharedJoins) {
     ExecutionScope withSource(PinnedSource source, IdentityHashMap<Join, HashJoin> joins) {
-        return new ExecutionScope(sessionContext, List.of(source), references, ctes, joins);
+        return new ExecutionScope(sessionContext, List.of(source), references, ctes, cteErrors, joins);
     }
 
     ExecutionScope withCte(int cteId, RowBuffer rows) {
         Map<Integer, RowBuffer> extended = new HashMap<>(ctes);
         extended.put(cteId, rows);
-        return new ExecutionScope(sessionContext, sources, references, extended, sharedJoins);
+        return new ExecutionScope(sessionContext, sources, references, extended, cteErrors, sharedJoins);
     }
 
-    ExecutionScope withReferences(List<Integer> referenceIds, List<Literal> values) {
-        Map<Integer, Literal> extended = new HashMap<>(references);
+    ExecutionScope withCteError(int cteId, LivemirrorException error) {
+        Map<Integer, LivemirrorException> extended = new HashMap<>(cteErrors);
+        extended.put(cteId, error);
+        return new ExecutionScope(sessionContext, sources, references, ctes, extended, sharedJoins);
+    }
+
+    RowBuffer getCte(int cteId) {
+        LivemirrorException error = cteErrors.get(cteId);
+        if (error != null) {
+            throw error;
+        }
+        return Objects.requireNonNull(ctes.get(cteId));
+    }
+
+    ExecutionScope withReferences(List<Integer> referenceIds, List<? extends Expression> values) {
+        Map<Integer, Expression> extended = new HashMap<>(references);
         for (int index = 0; index < values.size(); index++) {
             extended.put(referenceIds.get(index), values.get(index));
         }
-        return new ExecutionScope(sessionContext, sources, extended, ctes, sharedJoins);
+        return new ExecutionScope(sessionContext, sources, extended, ctes, cteErrors, sharedJoins);
     }
 
     /** Replaces the parameters, stable functions and bound outer references of {@code expression} with literals. */

@@ -93,7 +93,7 @@ public final class PlanExecutor {
     public static void executePlan(
             PlanNode plan, QueryRuntime runtime, GatewayServices gateway, Supplier<BatchSink> sinkFactory) {
         ExecutionScope scope = new ExecutionScope(
-                runtime.evaluationContext(), List.of(), Map.of(), Map.of(), new IdentityHashMap<>(0));
+                runtime.evaluationContext(), List.of(), Map.of(), Map.of(), Map.of(), new IdentityHashMap<>(0));
         new PlanExecutor(runtime, gateway).createProducer(plan, scope).produceRows(List.of(), sinkFactory);
     }
 
@@ -105,7 +105,7 @@ public final class PlanExecutor {
             QueryRuntime runtime,
             Supplier<BatchSink> sinkFactory) {
         ExecutionScope scope =
-                new ExecutionScope(null, sources, Map.of(), fragment.broadcasts(), new IdentityHashMap<>(0));
+                new ExecutionScope(null, sources, Map.of(), fragment.broadcasts(), Map.of(), new IdentityHashMap<>(0));
         PlanExecutor executor = new PlanExecutor(runtime, null);
         executor.fragment = fragment;
         executor.peers = peers;
@@ -170,8 +170,7 @@ public final class PlanExecutor {
                 run.outputMorsels(MorselSource.ofBatches(
                         runtime.task().callBlocking(() -> getGateway().readVirtualTable(scan.qualifiedName()))));
             case CteScan scan ->
-                run.outputMorsels(Objects.requireNonNull(run.scope().ctes().get(scan.cteId()))
-                        .getMorsels());
+                run.outputMorsels(run.scope().getCte(scan.cteId()).getMorsels());
             case TableFunction function -> {
                 Expression.Call call =
                         run.scope().bindNode(function, TableFunction.class).call();

@@ -1,12 +1,14 @@
 package io.livemirror.execution.executor;
 
 import io.livemirror.core.batch.BatchBuilder;
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
@@ -60,18 +62,55 @@ final class SubqueryExecution extends StreamingSink {
         run.streamInput(node.input(), List.of(), output -> new SubqueryExecution(node, run, output));
     }
 
+    /**
+     * If the subquery fails on its data, only a row that reads its value raises the error. The value is then a cast that fails on any
+     * node, and whose message identifies the subquery.
+     */
     static void executeBind(BindReferences node, NodeRun run) {
+        List<Literal> values;
+        try {
+            values = fetchValues(node, run);
+        } catch (LivemirrorException error) {
+            if (!isDeferrable(error)) {
+                throw error;
+            }
+            executeWithError(node, run, error);
+            return;
+        }
+        run.outputInput(node.body(), run.scope().withReferences(node.referenceIds(), values));
+    }
+
+    /** Returns whether {@code error} is a cardinality violation or a data exception. */
+    static boolean isDeferrable(LivemirrorException error) {
+        String code = error.getSqlState().getCode();
+        return code.startsWith("21") || code.startsWith("22");
+    }
+
+    private static void executeWithError(BindReferences node, NodeRun run, LivemirrorException subqueryError) {
+        String marker = "the failed subquery " + node.referenceIds();
+        Expression failure = new Expression.Cast(Literal.ofText(marker), DataType.BOOLEAN, true);
+        List<Expression.Case> values = PlanNodes.getOutputTypes(node.subquery()).stream()
+                .map(type -> new Expression.Case(
+                        List.of(new Expression.When(failure, Literal.ofNull(type))), Literal.ofNull(type), type))
+                .toList();
+        try {
+            run.outputInput(node.body(), run.scope().withReferences(node.referenceIds(), values));
+        } catch (LivemirrorException error) {
+            throw error.getMessage().contains(marker) ? subqueryError : error;
+        }
+    }
+
+    private static List<Literal> fetchValues(BindReferences node, NodeRun run) {
         List<DataType> types = PlanNodes.getOutputTypes(node.subquery());
         Batch rows = fetchRows(node.subquery(), run.scope(), 2, run);
         if (rows.rowCount() > 1) {
             throw HashJoin.createCardinalityError();
         }
-        List<Literal> values = IntStream.range(0, node.referenceIds().size())
+        return IntStream.range(0, node.referenceIds().size())
                 .mapToObj(column -> rows.rowCount() == 0
                         ? Literal.ofNull(types.get(column))
                         : Literals.fromVector(types.get(column), rows.columns()[column], 0))
                 .toList();
-        run.outputInput(node.body(), run.scope().withReferences(node.referenceIds(), values));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import java.util.Set;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
@@ -28,6 +29,10 @@ import java.util.function.UnaryOperator;
 
 /** Traverses and rewrites expression trees. */
 public final class Expressions {
+    private static final Set<String> INFALLIBLE_FUNCTIONS =
+            Set.of("lower", "upper", "left", "right", "btrim", "ltrim", "rtrim", "starts_with", "nullif", "greatest", "least");
+    private static final Set<String> LIKE_OPERATORS = Set.of("~~", "~~*", "!~~", "!~~*");
+
     private Expressions() {}
 
     public static List<Expression> getChildren(Expression expression) {
@@ -110,12 +115,23 @@ public final class Expressions {
 
     /** Returns whether some row may make {@code expression} raise an error. */
     public static boolean canFail(Expression expression) {
-        return containsNode(
-                expression,
-                node -> (node instanceof Expression.Call
-                                || (node instanceof Expression.Cast cast
-                                        && !isWidening(cast.operand().type(), cast.type())))
-                        && !findColumns(node).isEmpty());
+        return containsNode(expression, Expressions::canNodeFail);
+    }
+
+    /** Returns whether some row may make {@code node} itself raise an error, whatever its children do. */
+    public static boolean canNodeFail(Expression node) {
+        return ((node instanceof Expression.Call call && !isInfallible(call))
+                        || (node instanceof Expression.Cast cast
+                                && !isWidening(cast.operand().type(), cast.type())))
+                && !findColumns(node).isEmpty();
+    }
+
+    private static boolean isInfallible(Expression.Call call) {
+        return INFALLIBLE_FUNCTIONS.contains(call.name())
+                || (LIKE_OPERATORS.contains(call.name())
+                        && call.arguments().getLast() instanceof Literal literal
+                        && Literals.toObject(literal) instanceof String pattern
+                        && !pattern.endsWith("\\"));
     }
 
     /** Some implicit casts can fail too, such as text to regclass, numeric to double precision, and date to timestamp. */

@@ -9,6 +9,7 @@ import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
+import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.CteScan;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationRead;
@@ -30,6 +31,7 @@ final class BindingContext {
     final ColumnAllocator allocator = new ColumnAllocator();
     final PendingOperators pendingOperators = new PendingOperators(allocator);
     final ExpressionSizes expressionSizes = new ExpressionSizes();
+    final ResultDefinitions resultDefinitions = new ResultDefinitions();
     final ParameterTypes parameters;
     final List<RelationRead> reads = new ArrayList<>();
     /** The views being expanded, outermost first. */
@@ -80,7 +82,18 @@ final class BindingContext {
         int referenceId = allocator.allocateId();
         (readsCommonTable ? initialQueryLevels.getLast() : initialQueryLevels.getFirst())
                 .add(new InitialQuery(new BindReference(referenceId, value), plan));
-        return new OuterReference(referenceId, value.type());
+        Expression reference = new OuterReference(referenceId, value.type());
+        resultDefinitions.addDefinition(reference, LogicalNode.of(new BindReference(referenceId, value), plan));
+        return reference;
+    }
+
+    /** Returns a column that holds {@code value}, and is computed below the first operator that reads it. */
+    ColumnReference addPendingValue(Expression value) {
+        Assignment assignment = allocator.createAssignment(value);
+        Compute compute = new Compute(List.of(assignment));
+        pendingOperators.addOperator(List.of(assignment.column()), compute, null);
+        resultDefinitions.addDefinition(assignment.column(), LogicalNode.of(compute));
+        return assignment.column();
     }
 
     /** Returns {@code value} as a column of {@code plan}, adding to {@code assignments} unless it already is one. */

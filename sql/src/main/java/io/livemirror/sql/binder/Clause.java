@@ -2,9 +2,8 @@ package io.livemirror.sql.binder;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
-import io.livemirror.execution.expression.ExpressionProperties;
-import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.logical.ColumnSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -15,73 +14,84 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name as error messages show it
  * @param selectCalls null where aggregates are not allowed
- * @param guards the conditions under which enclosing expressions evaluate this one
- * @param isConditional whether a guard comes from CASE, COALESCE or FILTER, and not only from AND or OR
+ * @param guards the conditions under which enclosing expressions evaluate this one, in the order of their evaluation
+ * @param outerJoin null unless the clause is the condition of an outer join
  */
 record Clause(
         String name,
         @Nullable SelectCalls selectCalls,
         boolean allowsWindows,
         boolean allowsSets,
-        List<Supplier<Expression>> guards,
-        boolean isConditional) {
+        List<Conditions> guards,
+        @Nullable OuterJoin outerJoin) {
     static final Clause CONSTANT = ofScalar("a constant expression");
 
+    /** What one enclosing expression requires. {@code isConditional} is false for AND and OR. */
+    record Conditions(Supplier<List<Expression>> supplier, boolean isConditional) {}
+
+    /** The columns of an outer join's inputs. The left input of a FULL JOIN counts as the preserved one. */
+    record OuterJoin(ColumnSet preservedColumns, ColumnSet optionalColumns, boolean isFull) {}
+
     Clause(String name, @Nullable SelectCalls selectCalls, boolean allowsWindows, boolean allowsSets) {
-        this(name, selectCalls, allowsWindows, allowsSets, List.of(), false);
+        this(name, selectCalls, allowsWindows, allowsSets, List.of(), null);
     }
 
     static Clause ofScalar(String name) {
         return new Clause(name, null, false, false);
     }
 
+    static Clause ofJoin(@Nullable OuterJoin outerJoin) {
+        return new Clause("JOIN conditions", null, false, false, List.of(), outerJoin);
+    }
+
     /** Returns the clause of an operand of a conditional expression. Few operands ever need their {@code guard}. */
-    Clause addGuard(Supplier<Expression> guard) {
+    Clause addGuard(Supplier<List<Expression>> guard) {
         return new Clause(
                 allowsSets ? "CASE or COALESCE" : name,
                 selectCalls,
                 allowsWindows,
                 false,
-                Stream.concat(guards.stream(), Stream.of(guard)).toList(),
-                true);
+                Stream.concat(guards.stream(), Stream.of(new Conditions(guard, true)))
+                        .toList(),
+                outerJoin);
     }
 
-    /** Returns the clause of the operand of AND or OR that follows {@code earlierOperands}. */
-    Clause addLogicalGuard(boolean isAnd, List<Expression> earlierOperands) {
-        // The order of a filter's conjuncts is not defined, and a subquery in ON must read only one side of the join.
-        boolean isFilter = name.equals("WHERE") || name.equals("HAVING");
-        if (earlierOperands.isEmpty() || isJoinCondition() || (isAnd && isFilter && guards.isEmpty())) {
-            return this;
-        }
-        int earlierCount = earlierOperands.size();
-        Supplier<Expression> guard = () -> {
-            List<Expression> operands = List.copyOf(earlierOperands.subList(0, earlierCount));
-            Expression isDecided = isAnd
-                    ? new Expression.Not(Expressions.combineConjuncts(operands))
-                    : earlierCount == 1 ? operands.getFirst() : new Expression.Or(operands);
-            return new Expression.Case(
-                    List.of(new Expression.When(isDecided, Literal.FALSE)), Literal.TRUE, DataType.BOOLEAN);
-        };
+    /** Returns the clause of an operand of AND or OR that is not the first. */
+    Clause addLogicalGuard(Supplier<List<Expression>> guard) {
         return new Clause(
                 name,
                 selectCalls,
                 allowsWindows,
                 allowsSets,
-                Stream.concat(guards.stream(), Stream.of(guard)).toList(),
-                isConditional);
+                Stream.concat(guards.stream(), Stream.of(new Conditions(guard, false)))
+                        .toList(),
+                outerJoin);
     }
 
-    boolean isJoinCondition() {
-        return name.equals("JOIN conditions");
+    List<Expression> listGuards() {
+        return guards.stream().flatMap(guard -> guard.supplier.get().stream()).toList();
     }
 
-    /** Returns a condition that is true for the rows that evaluate the expression. */
-    Expression combineGuards() {
-        Expression condition = Literal.TRUE;
-        for (Supplier<Expression> guard : guards.reversed()) {
-            condition = new Expression.Case(
-                    List.of(new Expression.When(guard.get(), condition)), Literal.FALSE, DataType.BOOLEAN);
-        }
-        return ExpressionProperties.isVolatile(condition) ? Literal.TRUE : condition;
+    /** Returns the guards that come from CASE, COALESCE or FILTER. */
+    List<Expression> listConditionalGuards() {
+        return guards.stream()
+                .filter(Conditions::isConditional)
+                .flatMap(guard -> guard.supplier.get().stream())
+                .toList();
+    }
+
+    /** Returns a condition that is true if all of {@code conditions} are, and evaluates none after one that is not. */
+    static Expression combineGuards(List<Expression> conditions) {
+        return conditions.isEmpty()
+                ? Literal.TRUE
+                : new Expression.Case(
+                        conditions.stream()
+                                .map(condition -> new Expression.When(
+                                        new Expression.Not(new Expression.Coalesce(
+                                                List.of(condition, Literal.FALSE), DataType.BOOLEAN)),
+                                        Literal.FALSE))
+                                .toList(),
+                        Literal.TRUE,
+                        DataType.BOOLEAN);
     }
 }

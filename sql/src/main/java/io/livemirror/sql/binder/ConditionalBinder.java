@@ -1,10 +1,8 @@
 package io.livemirror.sql.binder;
 
-import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionResolver;
-import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.ast.ExpressionNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,47 +16,41 @@ record ConditionalBinder(ExpressionBinder binder) {
         if (operand != null && conditional.clauses().size() > 1) {
             RowComparisons.checkRepeatable(List.of(operand));
         }
-        List<Expression.When> branches = new ArrayList<>();
+        GuardedOperands conditions = new GuardedOperands(binder, condition -> condition);
+        List<Expression> results = new ArrayList<>();
         for (ExpressionNode.WhenClause when : conditional.clauses()) {
-            ExpressionBinder conditionBinder = createBinder(branches, Literal.TRUE);
-            Expression condition = operand == null
-                    ? conditionBinder.bindCondition(when.condition(), "CASE/WHEN")
-                    : ExpressionResolver.resolveOperator(
-                            "=", operand, conditionBinder.bindExpression(when.condition()));
-            branches.add(new Expression.When(
-                    condition, createBinder(branches, condition).bindExpression(when.result())));
+            int index = results.size();
+            ExpressionBinder conditionBinder = createBinder(conditions, index);
+            conditions.addOperand(
+                    operand == null
+                            ? conditionBinder.bindCondition(when.condition(), "CASE/WHEN")
+                            : ExpressionResolver.resolveOperator(
+                                    "=", operand, conditionBinder.bindExpression(when.condition())));
+            results.add(binder.withClause(binder.clause().addGuard(() -> conditions.listDecision(index)))
+                    .bindExpression(when.result()));
         }
-        return ExpressionResolver.resolveCase(
-                branches,
-                conditional.otherwise() == null
-                        ? null
-                        : createBinder(branches, Literal.TRUE).bindExpression(conditional.otherwise()));
+        Expression otherwise = conditional.otherwise() == null
+                ? null
+                : createBinder(conditions, results.size()).bindExpression(conditional.otherwise());
+        List<Expression.When> branches = new ArrayList<>();
+        conditions
+                .getOperands()
+                .forEach(condition -> branches.add(new Expression.When(condition, results.get(branches.size()))));
+        return ExpressionResolver.resolveCase(branches, otherwise);
     }
 
     Expression bindCoalesce(List<ExpressionNode> arguments) {
-        List<Expression.When> branches = new ArrayList<>();
-        for (ExpressionNode argument : arguments) {
-            Expression value = createBinder(branches, Literal.TRUE).bindExpression(argument);
-            branches.add(new Expression.When(new Expression.Not(new Expression.IsNull(value)), value));
+        GuardedOperands values = new GuardedOperands(binder, value -> new Expression.Not(new Expression.IsNull(value)));
+        for (int index = 0; index < arguments.size(); index++) {
+            values.addOperand(createBinder(values, index).bindExpression(arguments.get(index)));
         }
-        return ExpressionResolver.resolveFunction(
-                "coalesce", branches.stream().map(Expression.When::result).toList());
+        return ExpressionResolver.resolveFunction("coalesce", values.getOperands());
     }
 
-    /** Returns the binder of an operand that is evaluated if none of {@code earlierBranches} applies and {@code condition} holds. */
-    private ExpressionBinder createBinder(List<Expression.When> earlierBranches, Expression condition) {
-        return binder.withClause(
-                earlierBranches.isEmpty() && condition.equals(Literal.TRUE)
-                        ? binder.clause()
-                        : binder.clause()
-                                .addGuard(() -> earlierBranches.isEmpty()
-                                        ? condition
-                                        : new Expression.Case(
-                                                earlierBranches.stream()
-                                                        .map(branch ->
-                                                                new Expression.When(branch.condition(), Literal.FALSE))
-                                                        .toList(),
-                                                condition,
-                                                DataType.BOOLEAN)));
+    /** Returns the binder of the operand at {@code index}, which is evaluated if none before it decides the result. */
+    private ExpressionBinder createBinder(GuardedOperands operands, int index) {
+        return index == 0
+                ? binder
+                : binder.withClause(binder.clause().addGuard(() -> operands.listContinuations(index)));
     }
 }

@@ -78,6 +78,22 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
         return BindingErrors.runAtPosition(node.position(), () -> Coercions.coerceToBoolean(condition, constructName));
     }
 
+    /** Binds a filter. Its conjuncts need no guards: their order is not defined, and the plan puts subqueries last. */
+    Expression bindFilter(ExpressionNode node, String constructName) {
+        if (!(node instanceof Logical logical && logical.isAnd())) {
+            return bindCondition(node, constructName);
+        }
+        List<Expression> conjuncts = new ArrayList<>();
+        for (ExpressionNode operand : logical.operands()) {
+            conjuncts.add(bindFilter(operand, "AND"));
+        }
+        return BindingErrors.runAtPosition(node.position(), () -> {
+            Expression filter = new Expression.And(conjuncts);
+            context.expressionSizes.checkSize(filter);
+            return filter;
+        });
+    }
+
     /** Binds an expression whose value may be a record. */
     NamedColumn bindColumn(ExpressionNode node) {
         return BindingErrors.runAtPosition(node.position(), () -> switch (node) {
@@ -172,12 +188,16 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     }
 
     private Expression bindLogical(Logical logical) {
-        List<Expression> operands = new ArrayList<>();
-        for (ExpressionNode operand : logical.operands()) {
-            operands.add(withClause(clause.addLogicalGuard(logical.isAnd(), operands))
-                    .bindCondition(operand, logical.isAnd() ? "AND" : "OR"));
+        GuardedOperands operands =
+                new GuardedOperands(this, operand -> logical.isAnd() ? new Expression.Not(operand) : operand);
+        for (int index = 0; index < logical.operands().size(); index++) {
+            int earlierCount = index;
+            Clause operandClause =
+                    index == 0 ? clause : clause.addLogicalGuard(() -> operands.listContinuations(earlierCount));
+            operands.addOperand(withClause(operandClause)
+                    .bindCondition(logical.operands().get(index), logical.isAnd() ? "AND" : "OR"));
         }
-        return logical.isAnd() ? new Expression.And(operands) : new Expression.Or(operands);
+        return logical.isAnd() ? new Expression.And(operands.getOperands()) : new Expression.Or(operands.getOperands());
     }
 
     private Expression bindTest(IsTest test) {

@@ -115,9 +115,17 @@ final class FromBinder {
                     type, join.natural() ? findCommonNames(left, right) : join.usingColumns(), left, right, ranges);
         }
         List<NamedColumn> columns = concatenateLists(left.columns, right.columns);
-        Expression condition = new ExpressionBinder(
-                        context, outerScope.createChild(ranges, columns), Clause.ofScalar("JOIN conditions"))
-                .bindCondition(join.condition(), "JOIN/ON");
+        Clause.OuterJoin outerJoin = type == JoinType.INNER
+                ? null
+                : new Clause.OuterJoin(
+                        (type == JoinType.RIGHT ? right : left).plan.getOutputColumns(),
+                        (type == JoinType.RIGHT ? left : right).plan.getOutputColumns(),
+                        type == JoinType.FULL);
+        ExpressionBinder binder =
+                new ExpressionBinder(context, outerScope.createChild(ranges, columns), Clause.ofJoin(outerJoin));
+        Expression condition = outerJoin == null
+                ? binder.bindFilter(join.condition(), "JOIN/ON")
+                : binder.bindCondition(join.condition(), "JOIN/ON");
         return new BoundFrom(
                 createJoin(type, left.plan, right.plan, Expressions.splitConjuncts(condition)), ranges, columns);
     }

@@ -7,7 +7,6 @@ import io.livemirror.execution.aggregate.AggregateFunctions;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
-import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.ast.ExpressionNode;
@@ -15,6 +14,8 @@ import io.livemirror.sql.ast.ExpressionNode.FunctionCall;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.Guard;
+import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
 import io.livemirror.sql.logical.OperatorRewriter;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Binds function calls, and sends aggregates and set-returning functions to their SELECT. */
 final class FunctionBinder {
@@ -192,6 +194,8 @@ final class FunctionBinder {
                     invocation.filter(),
                     keys);
         }
+        context.resultDefinitions.addDefinition(
+                invocation.column(), LogicalNode.of(new Aggregate(List.of(), List.of(invocation))));
         return calls.addAggregate(invocation);
     }
 
@@ -209,15 +213,19 @@ final class FunctionBinder {
             throw new LivemirrorException(
                     SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
         }
-        Expression filter = call.filter() == null
-                ? null
-                : callBinder.withClause(Clause.ofScalar("FILTER")).bindCondition(call.filter(), "FILTER");
-        ExpressionBinder argumentBinder = filter == null
-                ? callBinder
-                : callBinder.withClause(callBinder.clause().addGuard(() -> filter));
+        GuardedOperands filters = new GuardedOperands(callBinder, condition -> condition);
+        ExpressionBinder argumentBinder = callBinder;
+        if (call.filter() != null) {
+            filters.addOperand(callBinder.withClause(Clause.ofScalar("FILTER")).bindCondition(call.filter(), "FILTER"));
+            argumentBinder = callBinder.withClause(callBinder.clause().addGuard(() -> filters.listDecision(0)));
+        }
         List<OrderKey> orderKeys = bindSortItems(call.orderBy(), argumentBinder);
         List<Expression> arguments = new ArrayList<>(call.withinGroup() ? OrderKey.getValues(orderKeys) : List.of());
         arguments.addAll(bindArguments(call, call.withinGroup() ? callBinder : argumentBinder));
+        orderKeys = orderKeys.stream()
+                .map(key ->
+                        key.withValue(callBinder.context().resultDefinitions.findEquivalent(key.value(), arguments)))
+                .toList();
         if (call.distinct() && !arguments.containsAll(OrderKey.getValues(orderKeys))) {
             throw new LivemirrorException(
                     SqlState.INVALID_COLUMN_REFERENCE,
@@ -234,7 +242,10 @@ final class FunctionBinder {
             orderKeys = List.of(orderKeys.getFirst().withValue(arguments.getFirst()));
         }
         // Arguments are computed for all rows. The direct arguments of an ordered-set aggregate belong to the group.
-        Guard guard = new Guard(filter == null || ExpressionProperties.isVolatile(filter) ? Literal.TRUE : filter);
+        boolean isFallible = Stream.concat(arguments.stream(), OrderKey.getValues(orderKeys).stream())
+                .anyMatch(Guard::isFallible);
+        Guard guard = new Guard(
+                call.filter() != null && isFallible ? filters.listDecision(0).getFirst() : Literal.TRUE);
         arguments.subList(0, call.withinGroup() ? 1 : arguments.size()).replaceAll(guard::protectValue);
         orderKeys = orderKeys.stream()
                 .map(key -> key.withValue(guard.protectValue(key.value())))
@@ -246,7 +257,7 @@ final class FunctionBinder {
                 name,
                 List.copyOf(arguments),
                 call.distinct(),
-                filter,
+                call.filter() == null ? null : filters.getOperands().getFirst(),
                 orderKeys);
     }
 

@@ -94,12 +94,8 @@ final class GroupingBinder {
     }
 
     private int findKeyIndex(Expression value) {
-        for (int index = 0; index < keys.size(); index++) {
-            if (keys.get(index).value().equals(value)) {
-                return index;
-            }
-        }
-        return -1;
+        List<Expression> values = Assignment.getValues(keys);
+        return values.indexOf(context.resultDefinitions.findEquivalent(value, values));
     }
 
     /** Rewrites an expression over the FROM clause as one over the aggregation's output. */

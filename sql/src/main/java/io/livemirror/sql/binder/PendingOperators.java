@@ -5,12 +5,15 @@ import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.Comparison;
+import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator;
+import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
@@ -39,6 +42,11 @@ final class PendingOperators {
             return subquery == null
                     ? columns
                     : columns.subtract(subquery.getOutputColumns()).unite(subquery.getFreeColumns());
+        }
+
+        boolean isVolatile() {
+            return (subquery == null ? LogicalNode.of(operator) : LogicalNode.of(operator, subquery))
+                    .listExpressions().stream().anyMatch(ExpressionProperties::isVolatile);
         }
     }
 
@@ -74,12 +82,16 @@ final class PendingOperators {
     }
 
     private ColumnSet findInputColumns(ColumnSet columns) {
-        ColumnSet result = columns;
-        for (int id : columns.getIds()) {
-            Entry entry = entriesByColumnId.get(id);
-            if (entry != null) {
-                result = result.unite(findInputColumns(entry.getUsedColumns()));
-            }
+        ColumnSet result = ColumnSet.EMPTY;
+        ColumnSet added = columns;
+        while (!added.isEmpty()) {
+            result = result.unite(added);
+            added = added.getIds().stream()
+                    .map(entriesByColumnId::get)
+                    .filter(Objects::nonNull)
+                    .map(Entry::getUsedColumns)
+                    .reduce(ColumnSet.EMPTY, ColumnSet::unite)
+                    .subtract(result);
         }
         return result;
     }
@@ -104,8 +116,31 @@ final class PendingOperators {
 
     /** Adds to {@code plan} the pending operators that {@code expressions} need. */
     LogicalNode attachOperators(LogicalNode plan, List<Expression> expressions) {
+        // A volatile subquery runs for each row of the select list's set-returning functions.
+        ColumnSet columns = ColumnSet.of(expressions);
+        boolean hasFunction = findInputColumns(columns).getIds().stream()
+                .map(entriesByColumnId::get)
+                .anyMatch(entry -> entry != null && entry.operator instanceof TableFunction);
+        List<Expression> volatileColumns = new ArrayList<>();
+        expressions.forEach(expression -> Expressions.visitNodes(expression, node -> {
+            if (hasFunction && node instanceof ColumnReference column && isVolatileWithoutWindow(column)) {
+                volatileColumns.add(column);
+            }
+        }));
         List<TableFunction> functions = new ArrayList<>();
-        return attachFunctions(attachColumns(plan, ColumnSet.of(expressions), functions), functions);
+        LogicalNode rows = attachFunctions(
+                attachColumns(plan, columns.subtract(ColumnSet.of(volatileColumns)), functions), functions);
+        return attachColumns(rows, columns, functions);
+    }
+
+    /** Returns whether the operators that {@code column} needs have a volatile call, and are only subqueries and guards. */
+    private boolean isVolatileWithoutWindow(ColumnReference column) {
+        List<Entry> entries = findInputColumns(ColumnSet.of(column)).getIds().stream()
+                .map(entriesByColumnId::get)
+                .filter(Objects::nonNull)
+                .toList();
+        return entries.stream().allMatch(entry -> entry.operator instanceof Join || entry.operator instanceof Compute)
+                && entries.stream().anyMatch(Entry::isVolatile);
     }
 
     /** Defers set-returning functions to {@code functions}, because they multiply the rows that windows would see. */

@@ -51,18 +51,19 @@ final class SelectBinder {
         ExpressionBinder outputBinder = new ExpressionBinder(context, scope, new Clause("SELECT", calls, true, true));
         outputs = bindItems(outputBinder);
         if (select.where() != null) {
-            addFilter(new ExpressionBinder(context, scope, Clause.ofScalar("WHERE"))
-                    .bindCondition(select.where(), "WHERE"));
+            addFilter(
+                    new ExpressionBinder(context, scope, Clause.ofScalar("WHERE")).bindFilter(select.where(), "WHERE"));
         }
         Expression having = select.having() == null
                 ? Literal.TRUE
                 : new ExpressionBinder(context, scope, new Clause("HAVING", calls, false, false))
-                        .bindCondition(select.having(), "HAVING");
+                        .bindFilter(select.having(), "HAVING");
         OutputReferences references = new OutputReferences(outputs, outputsByNode, outputBinder);
         orderKeys = references.bindSortItems(orderBy);
         distinctKeys = select.distinctOn().stream()
                 .map(node -> references.bindKey(node, "DISTINCT ON", List.of()))
                 .toList();
+        shareRepeatedKeys();
         if (select.groupBy() != null
                 || select.having() != null
                 || !calls.getAggregateColumns().isEmpty()) {
@@ -80,6 +81,10 @@ final class SelectBinder {
             orderKeys = calls.input.findOrdering();
         }
         addDistinctAndSort(calls.input.findOrdering());
+        mapValues(value -> {
+            context.resultDefinitions.removeDefinition(value);
+            return value;
+        });
         return new BoundQuery(plan, outputs);
     }
 
@@ -108,6 +113,20 @@ final class SelectBinder {
             }
         }
         return columns;
+    }
+
+    /** Gives a key that repeats an output or an earlier key the same value. */
+    private void shareRepeatedKeys() {
+        List<Expression> values =
+                new ArrayList<>(outputs.stream().map(NamedColumn::value).toList());
+        UnaryOperator<Expression> sharer = key -> {
+            values.add(context.resultDefinitions.findEquivalent(key, values));
+            return values.getLast();
+        };
+        orderKeys = orderKeys.stream()
+                .map(key -> key.withValue(sharer.apply(key.value())))
+                .toList();
+        distinctKeys = distinctKeys.stream().map(sharer).toList();
     }
 
     private void addFilter(Expression predicate) {

@@ -8,6 +8,7 @@ import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
@@ -15,15 +16,15 @@ import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.logical.AggregateInvocation;
-import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.Guard;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
-import io.livemirror.sql.logical.LogicalOperator.Compute;
+import io.livemirror.sql.logical.LogicalOperator.CteScan;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Binds the subqueries of expressions, each as a join with the enclosing query or as a constant that is computed once. */
 final class SubqueryBinder {
@@ -50,11 +51,7 @@ final class SubqueryBinder {
 
     Expression bindComparison(ExpressionNode.SubqueryComparison comparison) {
         BoundQuery query = bindQuery(comparison.query());
-        List<Expression> operands = binder.bindRow(comparison.operand()).stream()
-                .map(operand -> Expressions.canFail(operand) && canGuard(ColumnSet.of(operand))
-                        ? new Guard(binder.clause().combineGuards()).protectValue(operand)
-                        : operand)
-                .toList();
+        List<Expression> operands = binder.bindRow(comparison.operand());
         if (operands.size() != query.columns().size()) {
             throw new LivemirrorException(
                     SqlState.SYNTAX_ERROR,
@@ -89,46 +86,66 @@ final class SubqueryBinder {
     }
 
     private Expression addScalar(LogicalNode plan, ColumnReference column) {
-        // A second row is an error only for the rows that evaluate the subquery.
-        boolean isCorrelated = !plan.getFreeColumns().isEmpty();
-        List<Expression> guards =
-                plan.hasAtMostOneRow() || !(isCorrelated || binder.clause().isConditional())
-                        ? List.of()
-                        : Expressions.splitConjuncts(binder.clause().combineGuards());
-        if (!isCorrelated && guards.isEmpty()) {
-            return context.addInitialQuery(plan, column);
-        }
-        Guard guard = createGuard(plan);
+        return plan.getFreeColumns().isEmpty()
+                ? context.addInitialQuery(plan, column)
+                : addJoin(column, new Join(JoinType.SINGLE, List.of()), plan);
+    }
+
+    /** If the subquery can fail, its guard is the join's conjunct. That is a column, whose value GROUP BY can rewrite. */
+    private Expression addJoin(ColumnReference result, Join join, LogicalNode plan) {
+        boolean isFallible = (join.type() == JoinType.SINGLE ? !plan.hasAtMostOneRow() : Guard.isFallible(join))
+                || Guard.isFallible(plan)
+                || plan.listOperators().stream().anyMatch(CteScan.class::isInstance);
+        List<Expression> guards = isFallible ? listGuards(join, plan) : List.of();
         context.pendingOperators.addOperator(
-                List.of(column),
-                new Join(JoinType.SINGLE, guards),
-                guard == null ? plan : guard.protectOutputs(guard.protectSubquery(plan)));
-        return column;
+                List.of(result),
+                guards.isEmpty()
+                        ? join
+                        : join.withConjuncts(List.of(context.addPendingValue(Clause.combineGuards(guards)))),
+                plan);
+        context.resultDefinitions.addDefinition(result, LogicalNode.of(join, plan));
+        return result;
     }
 
-    /** Returns null unless {@code plan} is correlated and guarded. The condition is a column, which GROUP BY can rewrite. */
-    private @Nullable Guard createGuard(LogicalNode plan) {
-        Expression condition =
-                plan.getFreeColumns().isEmpty() ? Literal.TRUE : binder.clause().combineGuards();
-        if (condition.equals(Literal.TRUE) || !canGuard(plan.getFreeColumns())) {
-            return null;
+    /**
+     * In an outer join's condition, a subquery joins one input if it can. Its guard then lacks the conditions that read the other, and
+     * the later ones that could fail without those. If such a condition comes from CASE or COALESCE, the join becomes lateral instead.
+     */
+    private List<Expression> listGuards(Join join, LogicalNode plan) {
+        Clause clause = binder.clause();
+        Clause.OuterJoin outerJoin = clause.outerJoin();
+        if (outerJoin == null) {
+            return clause.listGuards();
         }
-        Assignment isEvaluated = context.allocator.createAssignment(condition);
-        context.pendingOperators.addOperator(List.of(isEvaluated.column()), new Compute(List.of(isEvaluated)), null);
-        return new Guard(isEvaluated.column());
-    }
-
-    /** In ON, a subquery joins one input, so its guard must not read a FROM item that {@code columns} do not. */
-    private boolean canGuard(ColumnSet columns) {
-        if (!binder.clause().isJoinCondition()) {
-            return true;
+        ColumnSet columns = context.pendingOperators
+                .findInputColumns(join.membershipTests())
+                .unite(plan.getFreeColumns());
+        if (!outerJoin.isFull()) {
+            columns = columns.unite(context.pendingOperators.findInputColumns(clause.listConditionalGuards()));
         }
-        ColumnSet guardColumns = context.pendingOperators.findInputColumns(
-                List.of(binder.clause().combineGuards()));
-        return binder.scope().ranges().stream()
-                .map(range -> ColumnSet.of(
-                        range.columns().stream().map(NamedColumn::value).toList()))
-                .allMatch(range -> range.intersects(columns) || !range.intersects(guardColumns));
+        ColumnSet preserved = outerJoin.preservedColumns();
+        ColumnSet optional = outerJoin.optionalColumns();
+        // A subquery that reads neither input joins the one that its innermost guard reads.
+        for (Expression guard : clause.listGuards().reversed()) {
+            ColumnSet guardColumns = context.pendingOperators.findInputColumns(List.of(guard));
+            if (!columns.intersects(preserved.unite(optional))
+                    && guardColumns.intersects(preserved) != guardColumns.intersects(optional)) {
+                columns = guardColumns;
+            }
+        }
+        ColumnSet unavailable =
+                !columns.intersects(optional) ? optional : columns.intersects(preserved) ? ColumnSet.EMPTY : preserved;
+        List<Expression> guards = new ArrayList<>();
+        boolean isComplete = true;
+        for (Expression guard : clause.listGuards()) {
+            if (ExpressionProperties.isVolatile(guard)
+                    || context.pendingOperators.findInputColumns(List.of(guard)).intersects(unavailable)) {
+                isComplete = false;
+            } else if (isComplete || !Expressions.canFail(guard)) {
+                guards.add(guard);
+            }
+        }
+        return guards;
     }
 
     private Expression addArray(BoundQuery query) {
@@ -157,11 +174,6 @@ final class SubqueryBinder {
 
     private Expression addMark(LogicalNode plan, List<Expression> membershipTests) {
         ColumnReference mark = context.allocator.allocateColumn(DataType.BOOLEAN);
-        Guard guard = createGuard(plan);
-        context.pendingOperators.addOperator(
-                List.of(mark),
-                new Join(JoinType.MARK, List.of(), membershipTests, mark, false),
-                guard == null ? plan : guard.protectSubquery(plan));
-        return mark;
+        return addJoin(mark, new Join(JoinType.MARK, List.of(), membershipTests, mark, false), plan);
     }
 }

@@ -16,6 +16,7 @@ import io.livemirror.sql.ast.ExpressionNode.FunctionCall;
 import io.livemirror.sql.ast.WindowDefinition;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Window;
 import io.livemirror.sql.logical.OrderKey;
 import io.livemirror.sql.logical.WindowInvocation;
@@ -90,10 +91,10 @@ final class WindowBinder {
             calls.implicitlyOrderedWindows.add(invocation.column());
             frame = frame.unit() == WindowFrame.Unit.ROWS ? frame : frame.extendToPartition();
         }
-        context.pendingOperators.addOperator(
-                List.of(invocation.column()),
-                new Window(partitionKeys, orderKeys, List.of(new WindowInvocation(invocation, isAggregate, frame))),
-                null);
+        Window window =
+                new Window(partitionKeys, orderKeys, List.of(new WindowInvocation(invocation, isAggregate, frame)));
+        context.pendingOperators.addOperator(List.of(invocation.column()), window, null);
+        context.resultDefinitions.addDefinition(invocation.column(), LogicalNode.of(window));
         return invocation.column();
     }
 

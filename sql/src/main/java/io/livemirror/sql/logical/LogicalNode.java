@@ -114,6 +114,21 @@ public final class LogicalNode {
                 .toList();
     }
 
+    /** Returns the columns that the operators of this tree define. */
+    public List<ColumnReference> listDefinedColumns() {
+        return listOperators().stream()
+                .flatMap(each -> OperatorRewriter.getDefinedColumns(each).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the outputs that are in {@code required}. */
+    public List<ColumnReference> listOutputColumns(ColumnSet required) {
+        return listDefinedColumns().stream()
+                .filter(getOutputColumns().intersect(required)::contains)
+                .toList();
+    }
+
     public LogicalNode addFilter(List<Expression> conjuncts) {
         return conjuncts.isEmpty() ? this : of(new Filter(List.copyOf(conjuncts)), this);
     }

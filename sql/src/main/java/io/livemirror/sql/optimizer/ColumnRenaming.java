@@ -1,5 +1,6 @@
 package io.livemirror.sql.optimizer;
 
+import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.sql.logical.ColumnAllocator;
@@ -12,9 +13,7 @@ import java.util.Map;
 record ColumnRenaming(Map<ColumnReference, ColumnReference> columns) {
     static ColumnRenaming ofDefinedColumns(LogicalNode plan, ColumnAllocator allocator) {
         Map<ColumnReference, ColumnReference> columns = new HashMap<>();
-        plan.listOperators().stream()
-                .flatMap(operator -> OperatorRewriter.getDefinedColumns(operator).stream())
-                .forEach(column -> columns.computeIfAbsent(column, _ -> allocator.allocateColumn(column.type())));
+        plan.listDefinedColumns().forEach(column -> columns.put(column, allocator.allocateColumn(column.type())));
         return new ColumnRenaming(columns);
     }
 
@@ -22,11 +21,13 @@ record ColumnRenaming(Map<ColumnReference, ColumnReference> columns) {
         return columns.getOrDefault(column, column);
     }
 
+    Expression renameColumns(Expression expression) {
+        return Expressions.rewriteBottomUp(
+                expression, each -> each instanceof ColumnReference column ? renameColumn(column) : each);
+    }
+
     LogicalNode copyPlan(LogicalNode plan) {
-        OperatorRewriter rewriter = new OperatorRewriter(
-                expression -> Expressions.rewriteBottomUp(
-                        expression, each -> each instanceof ColumnReference column ? renameColumn(column) : each),
-                this::renameColumn);
+        OperatorRewriter rewriter = new OperatorRewriter(this::renameColumns, this::renameColumn);
         return plan.rewriteBottomUp(
                 each -> new LogicalNode(rewriter.rewriteOperator(each.getOperator()), each.getInputs()));
     }

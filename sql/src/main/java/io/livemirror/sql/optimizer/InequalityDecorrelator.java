@@ -16,6 +16,7 @@ import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.Guard;
 import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * it can, and otherwise numbers the outer rows, joins, and groups by that number. It runs after predicate pushdown, because
  * a few outer rows are faster one by one.
  */
-record InequalityDecorrelator(ColumnAllocator allocator) {
+record InequalityDecorrelator(ColumnAllocator allocator, FallibleSubqueries subqueries) {
     // Costs in about nanoseconds of CPU time. A scanned row costs 1.
     private static final double SUBQUERY_RUN_COST = 1_000_000;
     private static final double MERGED_ROW_COST = 200;
@@ -142,7 +144,8 @@ record InequalityDecorrelator(ColumnAllocator allocator) {
                 || CorrelationExtractor.hasVolatileCall(OperatorRewriter.getExpressions(subquery.getOperator()))) {
             return null;
         }
-        List<ColumnReference> outerColumns = listColumns(outer, required);
+        List<ColumnReference> outerColumns = outer.listOutputColumns(required);
+        boolean hasFallibleCall = Guard.isFallible(subquery.getOperator());
         RangeCondition condition = findMergeCondition(outer, inner);
         if (condition != null
                 && !subquery.getUsedColumns().intersects(outer.getOutputColumns())
@@ -151,7 +154,14 @@ record InequalityDecorrelator(ColumnAllocator allocator) {
                                 || (call.name().equals("avg") && call.isSplittable()))) {
             return isPerRowCheaper(outer, inner, true)
                     ? null
-                    : new MergedInputs(outer, outerColumns, inner.plan(), condition, allocator).aggregateMatches(calls);
+                    : joinRestrictedRows(
+                            outer,
+                            inner,
+                            required,
+                            hasFallibleCall,
+                            (outerRows, innerRows) -> new MergedInputs(
+                                            outerRows, outerColumns, innerRows, condition, allocator)
+                                    .aggregateMatches(calls));
         }
         if (isPerRowCheaper(outer, inner, false)
                 || !outerColumns.stream().allMatch(column -> ValueOrder.isComparable(column.type()))) {
@@ -167,12 +177,37 @@ record InequalityDecorrelator(ColumnAllocator allocator) {
                 calls.stream()
                         .map(call -> skipPaddedRows(call, hasMatch.column()))
                         .toList());
-        return LogicalNode.of(
-                aggregate,
-                LogicalNode.of(
-                        new Join(JoinType.LEFT, inner.predicates()),
-                        outer.addRowNumber(rowNumber, List.of(), List.of()),
-                        inner.plan().addColumns(List.of(hasMatch))));
+        return joinRestrictedRows(
+                outer,
+                inner,
+                required,
+                hasFallibleCall,
+                (outerRows, innerRows) -> LogicalNode.of(
+                        aggregate,
+                        LogicalNode.of(
+                                new Join(JoinType.LEFT, inner.predicates()),
+                                outerRows.addRowNumber(rowNumber, List.of(), List.of()),
+                                innerRows.addColumns(List.of(hasMatch)))));
+    }
+
+    /** Passes the outer rows and the inner ones to {@code joinBuilder}, with a {@link SubqueryRestriction} if one is needed. */
+    private LogicalNode joinRestrictedRows(
+            LogicalNode outer,
+            CorrelationExtractor.Extraction inner,
+            ColumnSet required,
+            boolean isOutputFallible,
+            BinaryOperator<LogicalNode> joinBuilder) {
+        SubqueryRestriction restriction =
+                subqueries.createRestriction(outer, inner.plan(), required.unite(ColumnSet.of(inner.predicates())));
+        if (restriction == null) {
+            return joinBuilder.apply(outer, inner.plan());
+        }
+        LogicalNode innerRows = restriction
+                .restrictRows(inner.plan(), inner.predicates(), isOutputFallible)
+                .rewriteBottomUp(node -> node.getOperator() instanceof Join join && !node.isDependentJoin()
+                        ? reduceToExtremes(join, node)
+                        : node);
+        return restriction.joinOuterRows(outerRows -> joinBuilder.apply(outerRows, innerRows));
     }
 
     private static AggregateInvocation skipPaddedRows(AggregateInvocation call, Expression hasMatch) {
@@ -210,11 +245,21 @@ record InequalityDecorrelator(ColumnAllocator allocator) {
                 && ordering.getFirst().isDescending() != condition.matchesLargerValues()) {
             return isPerRowCheaper(outer, inner, true)
                     ? null
-                    : new MergedInputs(outer, listColumns(outer, required), inner.plan(), condition, allocator)
-                            .joinNearestMatch(
-                                    listColumns(inner.plan(), required),
-                                    ordering.subList(1, ordering.size()),
-                                    type == JoinType.LEFT);
+                    : joinRestrictedRows(
+                            outer,
+                            inner,
+                            required,
+                            false,
+                            (outerRows, innerRows) -> new MergedInputs(
+                                            outerRows,
+                                            outer.listOutputColumns(required),
+                                            innerRows,
+                                            condition,
+                                            allocator)
+                                    .joinNearestMatch(
+                                            innerRows.listOutputColumns(required),
+                                            ordering.subList(1, ordering.size()),
+                                            type == JoinType.LEFT));
         }
         if (isPerRowCheaper(outer, inner, false)) {
             return null;
@@ -222,12 +267,17 @@ record InequalityDecorrelator(ColumnAllocator allocator) {
 
         ColumnReference rowNumber = allocator.allocateColumn(DataType.BIGINT);
         ColumnReference matchNumber = allocator.allocateColumn(DataType.BIGINT);
-        return LogicalNode.of(
-                        new Join(type, inner.predicates()),
-                        outer.addRowNumber(rowNumber, List.of(), List.of()),
-                        inner.plan())
-                .addRowNumber(matchNumber, List.of(rowNumber), ordering)
-                .addFilter(List.of(new Comparison(ComparisonOperator.LESS_OR_EQUAL, matchNumber, count)));
+        return joinRestrictedRows(
+                outer,
+                inner,
+                required,
+                false,
+                (outerRows, innerRows) -> LogicalNode.of(
+                                new Join(type, inner.predicates()),
+                                outerRows.addRowNumber(rowNumber, List.of(), List.of()),
+                                innerRows)
+                        .addRowNumber(matchNumber, List.of(rowNumber), ordering)
+                        .addFilter(List.of(new Comparison(ComparisonOperator.LESS_OR_EQUAL, matchNumber, count))));
     }
 
     private CorrelationExtractor.@Nullable Extraction extractPredicates(LogicalNode outer, LogicalNode rows) {
@@ -249,14 +299,6 @@ record InequalityDecorrelator(ColumnAllocator allocator) {
                 isMerge ? MERGED_ROW_COST * sizes.innerCount : JOINED_ROW_COST * (sizes.innerCount + sizes.pairCount);
         return sizes.innerCount > MAX_SMALL_ROW_COUNT
                 && sizes.outerCount * (SUBQUERY_RUN_COST + sizes.innerCount) < cost;
-    }
-
-    private static List<ColumnReference> listColumns(LogicalNode node, ColumnSet required) {
-        return node.listOperators().stream()
-                .flatMap(operator -> OperatorRewriter.getDefinedColumns(operator).stream())
-                .filter(node.getOutputColumns().intersect(required)::contains)
-                .distinct()
-                .toList();
     }
 
     /** The estimated rows of both inputs, and the pairs that satisfy the equalities between them. */

@@ -7,6 +7,7 @@ import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.Guard;
 import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
@@ -95,7 +96,12 @@ final class JoinGraph {
             members.add(new Member(relationOptimizer.apply(node), null));
         } else if (node.getOperator() instanceof Join join) {
             relationCount++;
-            addTree(node.getInput(), relationOptimizer);
+            if (join.type() != JoinType.INNER && Guard.isFallible(join)) {
+                // Its keys must not be computed for a row that a lower join discards.
+                members.add(new Member(relationOptimizer.apply(node.getInput()), null));
+            } else {
+                addTree(node.getInput(), relationOptimizer);
+            }
             if (join.type() == JoinType.INNER) {
                 addTree(node.getSecondInput(), relationOptimizer);
                 conjuncts.addAll(join.conjuncts());

@@ -15,9 +15,12 @@ public final class Optimizer {
         LogicalNode plan = new CommonTableInliner(allocator).inlineCommonTables(boundPlan);
         // Pruning comes first so that a constant that fails, in a column that nothing reads, is never evaluated.
         plan = ExpressionSimplifier.simplifyPlan(ColumnPruner.prunePlan(plan, outputs));
-        plan = new Decorrelator(allocator).decorrelatePlan(plan);
+        FallibleSubqueries subqueries = new FallibleSubqueries(allocator);
+        plan = new Decorrelator(allocator).decorrelatePlan(subqueries.recordSubqueries(plan));
         plan = PredicatePushdown.pushPredicates(OuterJoinSimplifier.simplifyJoins(plan));
-        plan = new InequalityDecorrelator(allocator).decorrelatePlan(plan, outputs);
+        plan = subqueries.restrictJoins(plan, outputs);
+        plan = new InequalityDecorrelator(allocator, subqueries).decorrelatePlan(plan, outputs);
+        plan = subqueries.protectDependentJoins(plan);
         plan = ExpressionSimplifier.simplifyAggregates(ColumnPruner.prunePlan(plan, outputs));
         plan = new ZeroDefaultRewriter(allocator).rewritePlan(plan);
         plan = new GroupingSetRewriter(allocator).rewritePlan(plan);

@@ -100,7 +100,7 @@ final class PredicatePushdown {
         return node.withInputs(pushConjuncts(node.getInput(), pushed)).addFilter(remaining);
     }
 
-    private static ColumnSet selectColumns(List<Expression> keys) {
+    static ColumnSet selectColumns(List<Expression> keys) {
         return ColumnSet.of(
                 keys.stream().filter(ColumnReference.class::isInstance).toList());
     }
@@ -116,7 +116,7 @@ final class PredicatePushdown {
                 .addFilter(remaining);
     }
 
-    private static boolean canSubstitute(Expression conjunct, List<Assignment> assignments) {
+    static boolean canSubstitute(Expression conjunct, List<Assignment> assignments) {
         Expression substituted = Assignment.substituteValues(conjunct, assignments);
         return !ExpressionProperties.isVolatile(substituted)
                 && countNodes(substituted) <= Math.max(MAX_SUBSTITUTED_NODE_COUNT, countNodes(conjunct));
