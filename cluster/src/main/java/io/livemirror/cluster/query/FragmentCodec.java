@@ -172,10 +172,13 @@ final class FragmentCodec {
 
     /** A collision would run the wrong plan, so this is the first half of a cryptographic hash. */
     private static UUID computeDigest(byte[] content) {
+        ByteBuffer hash = ByteBuffer.wrap(createDigest().digest(content));
+        return new UUID(hash.getLong(), hash.getLong());
+    }
+
+    static MessageDigest createDigest() {
         try {
-            ByteBuffer hash =
-                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(content));
-            return new UUID(hash.getLong(), hash.getLong());
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }

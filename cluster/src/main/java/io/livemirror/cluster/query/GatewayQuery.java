@@ -48,7 +48,9 @@ final class GatewayQuery {
     private final QueryTask task;
     private final ResultBuffer result;
     private final AdmissionQueue admission;
-    private AdmissionQueue.@Nullable Permit permit;
+    private volatile AdmissionQueue.@Nullable Permit permit;
+    private long sampledCostNanos;
+    private int blockedTickCount;
     private int gatherCount;
     private final CountDownLatch suspendedOrEnded = new CountDownLatch(1);
     /** The snapshot of a query that returns rows while it still reads its sources. */
@@ -93,6 +95,20 @@ final class GatewayQuery {
                 suspendedOrEnded.countDown();
             }
         });
+    }
+
+    /** Returns for how many calls in a row the query has used no CPU time although it waits for no node or client. For the timer. */
+    int sampleBlockedTickCount() {
+        long previousNanos = sampledCostNanos;
+        sampledCostNanos = task.getLocalCostNanos();
+        blockedTickCount = sampledCostNanos > previousNanos || task.isWaitingForSignal() ? 0 : blockedTickCount + 1;
+        return blockedTickCount;
+    }
+
+    /** Ends the query for its client at once, although its threads may stay blocked. */
+    void abandonQuery(LivemirrorException cause) {
+        result.cancel(cause);
+        releasePermit();
     }
 
     private @Nullable PlanStatistics executeQuery() {

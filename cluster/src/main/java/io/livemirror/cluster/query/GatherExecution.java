@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * source, and another replica skips that many. The rows of any other remote fragment are held until it completes, and
  * discarded if it fails. The local fragment pushes straight into the consumer, since it rarely fails without the gateway.
  *
+ * <p>Beyond {@link QueryServiceOptions#maxHeldBytes}, rows are passed on and recorded as {@link DeliveredRows}.
+ *
  * <p>A short fragment that is late is <em>hedged</em>: other replicas run it too, and the first complete result is used.
  *
  * <p>Fragments with an exchange form a <em>stage</em>. Their rows are held until all complete, and any failure restarts all.
@@ -54,14 +56,12 @@ final class GatherExecution {
     /** Restarting a stage repeats the work of all its nodes, so it tolerates a longer silence. */
     private static final int MIN_STAGE_TIMEOUT_TICKS = 20;
 
-    /** Beyond this, the rows of a fragment that cannot resume are passed on, and its failure fails the query. */
-    private static final long MAX_HELD_BYTES = 1L << 30;
-
     private static final long MAX_HEDGE_BYTES = 16 << 20;
 
     /** A fragment is small if its tables have at most this many rows per source, which cost less than its messages. */
     private static final int MAX_SMALL_ROW_COUNT = 4096;
 
+    private final Query query;
     private final QueryNode node;
     private final RemoteFragments remoteFragments;
     private final QuerySnapshot snapshot;
@@ -104,6 +104,9 @@ final class GatherExecution {
         final Map<Integer, ByteBuffer> incompleteRows = new HashMap<>();
         boolean canRestart = true;
         boolean hasDeliveredRows;
+        /** Set if the held rows were passed on before the attempt, or its stage, had completed. A stage shares one. */
+        @Nullable
+        DeliveredRows deliveredRows;
         /** The late attempt that this one can replace, together with the others of its {@link #hedges}. */
         @Nullable
         Attempt hedged;
@@ -124,6 +127,7 @@ final class GatherExecution {
 
     GatherExecution(
             Query query, Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
+        this.query = query;
         node = query.node;
         remoteFragments = query.remoteFragments;
         snapshot = query.snapshot;
@@ -171,6 +175,10 @@ final class GatherExecution {
                     "the plan is for one source, and the snapshot has %d; run the statement again"
                             .formatted(sources.size()));
         }
+        produceRows(sources);
+    }
+
+    private void produceRows(List<SourceDefinition> sources) {
         try (requestMemory) {
             if (sources.isEmpty()) {
                 startLocalPart(sources);
@@ -257,9 +265,26 @@ final class GatherExecution {
             // This node has left its exchanges, so the others cannot complete.
             stageAttempts.forEach(this::endAttempt);
             deliverHeldRows(attempt);
-        } else if (attempts.isEmpty() || attempt.heldRows.getByteCount() > MAX_HELD_BYTES) {
+        } else if (attempts.isEmpty()) {
             stageAttempts.forEach(this::deliverHeldRows);
+        } else {
+            limitHeldRows(attempt, stageAttempts);
         }
+    }
+
+    /** Stops holding the rows of {@code related}, which restart together, if {@code attempt} has too many. */
+    private void limitHeldRows(Attempt attempt, List<Attempt> related) {
+        if (attempt.heldRows.getByteCount() > node.options().maxHeldBytes()) {
+            DeliveredRows deliveredRows = new DeliveredRows(PlanNodes.getOutputTypes(fragment.plan()), context);
+            for (Attempt each : related) {
+                each.deliveredRows = deliveredRows;
+                deliverHeldRows(each);
+            }
+        }
+    }
+
+    private Supplier<BatchSink> getSinks(Attempt attempt) {
+        return attempt.deliveredRows == null ? sinks : attempt.deliveredRows.recordRows(sinks);
     }
 
     private boolean isHedgeable() {
@@ -350,7 +375,7 @@ final class GatherExecution {
         attempt.hasDeliveredRows = true;
         cancelHedges(attempt);
         try (RowBuffer rows = attempt.heldRows) {
-            context.runPipeline(rows.getMorsels(), sinks);
+            context.runPipeline(rows.getMorsels(), getSinks(attempt));
         }
     }
 
@@ -455,7 +480,7 @@ final class GatherExecution {
             attempt.hasDeliveredRows = true;
             cancelHedges(attempt);
             replicas.recordProgress(attempt.remote.getNodeId());
-            context.runPipeline(MorselSource.ofBatches(streamedBatches), sinks);
+            context.runPipeline(MorselSource.ofBatches(streamedBatches), getSinks(attempt));
         }
         FragmentFailure failure = progress.failure();
         if (failure != null || progress.isComplete()) {
@@ -468,8 +493,10 @@ final class GatherExecution {
             restartAttempt(attempt, failure);
         } else if (isStage) {
             advanceStage(attempt, progress.isComplete());
-        } else if (attempt.canRestart && (progress.isComplete() || attempt.heldRows.getByteCount() > MAX_HELD_BYTES)) {
+        } else if (attempt.canRestart && progress.isComplete()) {
             deliverHeldRows(attempt);
+        } else if (attempt.canRestart) {
+            limitHeldRows(attempt, List.of(attempt));
         }
     }
 
@@ -515,13 +542,35 @@ final class GatherExecution {
 
     private void restartAttempt(Attempt attempt, FragmentFailure failure) {
         attempt.heldRows.close();
-        if (!attempt.canRestart) {
-            throw failure.getError();
+        if (attempt.canRestart) {
+            restartSources(attempt.remote.getNodeId(), attempt.sources, failure);
+            return;
         }
-        restartSources(attempt.remote.getNodeId(), attempt.sources, failure);
+        try (DeliveredRows deliveredRows = attempt.deliveredRows;
+                RowBuffer rows = new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context)) {
+            if (deliveredRows == null || !deliveredRows.hasAllRows()) {
+                throw failure.getError();
+            }
+            recordFailure(attempt.remote.getNodeId(), attempt.sources, failure);
+            new GatherExecution(query, gather, fragment, context, rows::createSink)
+                    .produceRows(isStage ? listSources() : attempt.sources);
+            MorselSource remainingRows = deliveredRows.findRemainingRows(rows);
+            if (remainingRows == null) {
+                throw new LivemirrorException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "node %d failed after a part of a large result, and another run gave other rows; run the statement again (%s)"
+                                .formatted(attempt.remote.getNodeId(), failure.getMessage()));
+            }
+            context.runPipeline(remainingRows, sinks);
+        }
     }
 
     private void restartSources(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
+        recordFailure(failedNodeId, sources, failure);
+        startSources(isStage ? listSources() : sources);
+    }
+
+    private void recordFailure(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
         stageAttempts.forEach(this::discardAttempt);
         stageAttempts.clear();
         runtime.task().throwIfCancelled();
@@ -530,7 +579,6 @@ final class GatherExecution {
             remoteFragments.recordSilence(failedNodeId);
         }
         context.addCounter("Fragments restarted", 1);
-        startSources(isStage ? listSources() : sources);
     }
 
     private void importCounters(List<Map<String, Long>> fragmentCounters) {

@@ -40,7 +40,12 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     /** A younger snapshot retains too little to be worth a failed query. */
     private static final Duration MIN_REVOKED_PIN_AGE = Duration.ofSeconds(10);
 
+    /** The gateway's part of a query cannot move, so it waits longer for its disk than a fragment does. */
+    private static final int STALLED_DISK_TICKS = 8 * TICKS_PER_SECOND;
+
     private final QueryNode node;
+    private final DiskProbe diskProbe;
+    private int stalledDiskTickCount;
     private final ServingStores stores;
     private int fullDiskTickCount;
     private final GatewayQuery.Services services;
@@ -63,6 +68,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             ServingStores stores,
             ClusterPins leases) {
         this.stores = stores;
+        diskProbe = new DiskProbe(options.spillSpace().getDirectory());
         MemoryPool memory = new MemoryPool(options.memoryBytes(), options.nativeMemoryBytes());
         node = new QueryNode(
                 options,
@@ -187,6 +193,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             services.snapshots().onTick();
             services.remoteFragments().onTick();
             worker.onTick();
+            failQueriesOnStalledDisk();
             cachedAdmission.onTick();
             freshAdmission.onTick();
             defaultAdmission.onTick();
@@ -195,6 +202,20 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         } catch (RuntimeException | OutOfMemoryError e) {
             // Escaping would end the schedule, and with it every lease and timeout.
             LOGGER.error("the query timer failed", e);
+        }
+    }
+
+    private void failQueriesOnStalledDisk() {
+        List<GatewayQuery> blockedQueries = queries.stream()
+                .filter(query -> query.sampleBlockedTickCount() >= 2 * TICKS_PER_SECOND)
+                .toList();
+        stalledDiskTickCount = diskProbe.onTick(!blockedQueries.isEmpty()) ? stalledDiskTickCount + 1 : 0;
+        if (stalledDiskTickCount >= STALLED_DISK_TICKS
+                && node.catalogs().getCatalog().sources().values().stream()
+                        .noneMatch(source -> source.placement().servingNodeIds().equals(List.of(node.getId())))) {
+            blockedQueries.forEach(query -> query.abandonQuery(new LivemirrorException(
+                    SqlState.IO_ERROR,
+                    "the disk of node %d has stalled; run the statement on another node".formatted(node.getId()))));
         }
     }
 

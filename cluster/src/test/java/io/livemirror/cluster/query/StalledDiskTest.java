@@ -2,22 +2,22 @@ package io.livemirror.cluster.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.plan.PlanNode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Node 2 answers polls, while its scans and its disk probe block. */
+/** A node answers polls, while its scans and its disk probe block. */
 final class StalledDiskTest extends QueryTestBase {
     @Test
     void blockedFragmentMovesOnceAnotherReplicaIsReachable() throws IOException, InterruptedException {
         cluster.insertRows(1000, 10, 0);
-        // Opening a named pipe for writing blocks until it has a reader.
-        Path pipe = Files.createDirectories(cluster.getSpillDirectory(2)).resolve(DiskProbe.FILE_NAME);
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
-                .isZero();
+        Path pipe = blockDiskProbe(2);
         CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
         cluster.interceptScans(2, 2, rowGroups -> {
             stallEnd.join();
@@ -37,6 +37,34 @@ final class StalledDiskTest extends QueryTestBase {
             stallEnd.complete(true);
             new RandomAccessFile(pipe.toFile(), "rw").close();
         }
+    }
+
+    @Test
+    void blockedGatewayFailsItsQueryButNotAnIdleCursor() throws IOException, InterruptedException {
+        cluster.insertRows(1000, 10_000, 400);
+        QueryResult cursor = startQuery(new PlanNode.Gather(SCAN, List.of("source_2"), false));
+        cursor.waitForSnapshot();
+        Path pipe = blockDiskProbe(1);
+        CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+        cluster.interceptScans(1, 1, rowGroups -> {
+            stallEnd.join();
+            return rowGroups;
+        });
+        try (QueryResult result = startQuery(new PlanNode.Gather(SCAN, List.of("source_1"), false))) {
+            assertFails(result, SqlState.IO_ERROR, "node 1 has stalled", "another node");
+        } finally {
+            stallEnd.complete(true);
+            new RandomAccessFile(pipe.toFile(), "rw").close();
+        }
+        assertThat(readIds(cursor)).hasSize(10_000);
+    }
+
+    /** Opening a named pipe for writing blocks until it has a reader. */
+    private Path blockDiskProbe(int nodeId) throws IOException, InterruptedException {
+        Path pipe = Files.createDirectories(cluster.getSpillDirectory(nodeId)).resolve(DiskProbe.FILE_NAME);
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        return pipe;
     }
 
     private long countMessages(MessageType type) {

@@ -127,7 +127,8 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
                             1L << 30,
                             1L << 29,
                             3,
-                            maxRunningQueries));
+                            maxRunningQueries,
+                            QueryServiceOptions.DEFAULT_MAX_HELD_BYTES));
             startService(nodeId);
         }
         spreadLeases();
@@ -144,6 +145,21 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     void restartService(int nodeId) {
         services.get(nodeId).close();
         startService(nodeId);
+    }
+
+    void setMaxHeldBytes(int nodeId, long maxHeldBytes) {
+        QueryServiceOptions options = serviceOptions.get(nodeId);
+        serviceOptions.put(
+                nodeId,
+                new QueryServiceOptions(
+                        options.spillSpace(),
+                        options.memoryBytes(),
+                        options.nativeMemoryBytes(),
+                        options.queryMemoryBytes(),
+                        options.threadCount(),
+                        options.maxRunningQueries(),
+                        maxHeldBytes));
+        restartService(nodeId);
     }
 
     private void startService(int nodeId) {

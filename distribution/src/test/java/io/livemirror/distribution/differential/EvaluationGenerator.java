@@ -123,7 +123,8 @@ final class EvaluationGenerator {
                         "SELECT %1$s FROM %3$s GROUP BY id, k, x, y, %2$s + 1",
                         "SELECT array_agg(DISTINCT %1$s ORDER BY %2$s DESC) FROM %3$s",
                         "SELECT DISTINCT sum(%1$s) FROM %3$s GROUP BY k ORDER BY sum(%2$s) -- ordered");
-        return statement.formatted(key.replace("@", "l."), key.replace("@", isWindow ? "l." : choose("l.", "")), chooseTable() + " l");
+        return statement.formatted(
+                key.replace("@", "l."), key.replace("@", isWindow ? "l." : choose("l.", "")), chooseTable() + " l");
     }
 
     private String generateGuardedQuery() {
@@ -150,32 +151,32 @@ final class EvaluationGenerator {
                     .formatted(generateFallibleValue(divisor, 2), generateGuard(divisor), from, divisor);
         }
         String statement = choose(
-                        "SELECT l.id, %1$s FROM %2$s",
-                        "SELECT l.id, %1$s, %4$s FROM %2$s",
-                        "SELECT l.id FROM %2$s WHERE %1$s > 0",
-                        "SELECT l.id FROM %2$s WHERE l.id > 2 AND %1$s IS NULL",
-                        "SELECT l.id FROM %2$s ORDER BY %1$s, l.id LIMIT 6 -- ordered",
-                        "SELECT %1$s, count(*) FROM %2$s GROUP BY 1",
-                        "SELECT %3$s, %1$s FROM %2$s GROUP BY %3$s",
-                        "SELECT %3$s, count(*) FROM %2$s GROUP BY %3$s HAVING %1$s < count(*)",
-                        "SELECT l.id, sum(%1$s) OVER (PARTITION BY l.k) FROM %2$s",
-                        "SELECT l.id, r.id FROM %2$s JOIN b r ON r.k = %1$s",
-                        "SELECT l.id, r.id FROM %2$s LEFT JOIN b r ON r.k = l.k AND r.y > %1$s",
-                        "SELECT l.id, r.id FROM b r LEFT JOIN %2$s ON r.k = %1$s",
-                        "SELECT l.id, r.id FROM %2$s FULL JOIN b r ON r.k = l.k AND r.y > %1$s",
-                        "SELECT l.id, r.id FROM %2$s %6$s JOIN c r ON coalesce(%3$s, 0) = 0 OR r.k = %5$s",
-                        "SELECT l.id, r.id FROM %2$s %6$s JOIN c r ON CASE WHEN r.id < %3$s THEN r.k = %5$s END",
-                        "SELECT r.id, (SELECT max(%1$s) FROM %2$s WHERE l.k = r.k) FROM b r",
-                        "WITH w AS (SELECT l.id, %1$s AS v FROM %2$s) SELECT w.id, u.v FROM w JOIN w u ON u.id = w.v");
+                "SELECT l.id, %1$s FROM %2$s",
+                "SELECT l.id, %1$s, %4$s FROM %2$s",
+                "SELECT l.id FROM %2$s WHERE %1$s > 0",
+                "SELECT l.id FROM %2$s WHERE l.id > 2 AND %1$s IS NULL",
+                "SELECT l.id FROM %2$s ORDER BY %1$s, l.id LIMIT 6 -- ordered",
+                "SELECT %1$s, count(*) FROM %2$s GROUP BY 1",
+                "SELECT %3$s, %1$s FROM %2$s GROUP BY %3$s",
+                "SELECT %3$s, count(*) FROM %2$s GROUP BY %3$s HAVING %1$s < count(*)",
+                "SELECT l.id, sum(%1$s) OVER (PARTITION BY l.k) FROM %2$s",
+                "SELECT l.id, r.id FROM %2$s JOIN b r ON r.k = %1$s",
+                "SELECT l.id, r.id FROM %2$s LEFT JOIN b r ON r.k = l.k AND r.y > %1$s",
+                "SELECT l.id, r.id FROM b r LEFT JOIN %2$s ON r.k = %1$s",
+                "SELECT l.id, r.id FROM %2$s FULL JOIN b r ON r.k = l.k AND r.y > %1$s",
+                "SELECT l.id, r.id FROM %2$s %6$s JOIN c r ON coalesce(%3$s, 0) = 0 OR r.k = %5$s",
+                "SELECT l.id, r.id FROM %2$s %6$s JOIN c r ON CASE WHEN r.id < %3$s THEN r.k = %5$s END",
+                "SELECT r.id, (SELECT max(%1$s) FROM %2$s WHERE l.k = r.k) FROM b r",
+                "WITH w AS (SELECT l.id, %1$s AS v FROM %2$s) SELECT w.id, u.v FROM w JOIN w u ON u.id = w.v");
         // A volatile condition does not guard a subquery in the condition of an outer join.
         hasVolatileGuards = !statement.matches(".*(LEFT|FULL) JOIN.*");
         return statement.formatted(
-                        generateGuardedValue(divisor, 2),
-                        from,
-                        divisor,
-                        generateGuardedValue(divisor, 1),
-                        generateFallibleValue(divisor, 2),
-                        choose("INNER", "LEFT", "RIGHT"));
+                generateGuardedValue(divisor, 2),
+                from,
+                divisor,
+                generateGuardedValue(divisor, 1),
+                generateFallibleValue(divisor, 2),
+                choose("INNER", "LEFT", "RIGHT"));
     }
 
     /** Returns an integer that evaluates its fallible part only if {@code divisor} is positive, or for no row. */

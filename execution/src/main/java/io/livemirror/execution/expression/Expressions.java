@@ -1,6 +1,5 @@
 package io.livemirror.execution.expression;
 
-import java.util.Set;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
@@ -22,6 +21,7 @@ import io.livemirror.execution.expression.Expression.When;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -29,8 +29,8 @@ import java.util.function.UnaryOperator;
 
 /** Traverses and rewrites expression trees. */
 public final class Expressions {
-    private static final Set<String> INFALLIBLE_FUNCTIONS =
-            Set.of("lower", "upper", "left", "right", "btrim", "ltrim", "rtrim", "starts_with", "nullif", "greatest", "least");
+    private static final Set<String> INFALLIBLE_FUNCTIONS = Set.of(
+            "lower", "upper", "left", "right", "btrim", "ltrim", "rtrim", "starts_with", "nullif", "greatest", "least");
     private static final Set<String> LIKE_OPERATORS = Set.of("~~", "~~*", "!~~", "!~~*");
 
     private Expressions() {}

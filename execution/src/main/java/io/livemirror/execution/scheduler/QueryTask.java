@@ -7,6 +7,7 @@ import io.livemirror.execution.memory.MemoryReservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -57,6 +58,9 @@ public final class QueryTask {
     private final boolean hasFreshnessLimit;
     private final AtomicLong runNanos = new AtomicLong();
     private final AtomicLong remoteCostNanos = new AtomicLong();
+    /** The threads that run the task's body or help with its loops. */
+    final AtomicInteger threadCount = new AtomicInteger();
+
     private final List<Thread> waitingThreads = new ArrayList<>();
     // Only the task's first thread uses this list, before any other exists.
     private final List<ParallelLoop> serialLoops = new ArrayList<>();
@@ -264,6 +268,17 @@ public final class QueryTask {
     /** Returns the CPU time of the task's threads, or that of its longest remote fragment if that is more. Thread-safe. */
     public long getCostNanos() {
         return Math.max(runNanos.get(), remoteCostNanos.get());
+    }
+
+    public long getLocalCostNanos() {
+        return runNanos.get();
+    }
+
+    /** Returns whether all threads of the task wait for a signal, and none for a slot or in a blocking call. Thread-safe. */
+    public boolean isWaitingForSignal() {
+        synchronized (waitingThreads) {
+            return !waitingThreads.isEmpty() && waitingThreads.size() == threadCount.get();
+        }
     }
 
     public void recordRemoteCost(long costNanos) {

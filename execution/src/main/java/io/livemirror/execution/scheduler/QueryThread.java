@@ -138,12 +138,14 @@ final class QueryThread extends Thread implements IoClass.Provider {
         }
         startTimeSlice();
         currentTask = request.task;
+        request.task.threadCount.incrementAndGet();
         try {
             Objects.requireNonNull(request.body).run();
         } catch (RuntimeException | Error e) {
             LOGGER.error("query thread {} has an unhandled failure", getName(), e);
         } finally {
             budget.restoreUsage(ThreadBudget.Usage.NONE);
+            request.task.threadCount.decrementAndGet();
         }
         currentTask = null;
         return true;

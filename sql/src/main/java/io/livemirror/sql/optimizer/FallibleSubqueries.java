@@ -1,14 +1,14 @@
 package io.livemirror.sql.optimizer;
 
-import io.livemirror.execution.expression.ComparisonOperator;
-import io.livemirror.sql.logical.Assignment;
 import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
+import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.Guard;

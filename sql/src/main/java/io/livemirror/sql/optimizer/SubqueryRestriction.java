@@ -145,7 +145,8 @@ final class SubqueryRestriction {
             case Join join
             when join.type() == JoinType.FULL || (inputIndex == 1 && join.type() != JoinType.INNER) -> List.of();
             case Join join
-            when ROW_PRESERVING_TYPES.contains(join.type()) || (inputIndex == 0 && node.getSecondInput().hasExactlyOneRow()) ->
+            when ROW_PRESERVING_TYPES.contains(join.type())
+                    || (inputIndex == 0 && node.getSecondInput().hasExactlyOneRow()) ->
                 substituteLinks(node, links, inputColumns, List.of());
             case Filter _, Join _, TableFunction _, Limit _ ->
                 substituteLinks(node, selectLinks(links, this::isInfallibleLink), inputColumns, List.of());
@@ -232,8 +233,7 @@ final class SubqueryRestriction {
         boolean keepsAllRows = node.getOperator() instanceof Compute
                 || node.getOperator() instanceof Sort
                 || node.getOperator() instanceof Window
-                || (node.getOperator() instanceof Join join
-                        && ROW_PRESERVING_TYPES.contains(join.type()));
+                || (node.getOperator() instanceof Join join && ROW_PRESERVING_TYPES.contains(join.type()));
         if (keepsAllRows
                 && !columns.intersects(
                         node.getOutputColumns().subtract(node.getInput().getOutputColumns()))) {
