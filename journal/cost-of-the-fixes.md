@@ -39,3 +39,13 @@ The first run of 0.3.0 failed the lag limit; the other five passed.
 | CPU seconds of the whole machine, with the servers | 890, 806, 791 | 855, 843, 832 |
 
 The added lag fits the catalog checksum before each heartbeat, which was not measured alone.
+
+## Default workload, at be014017
+
+The first command again. It adds the comparison of the members' copies (A19), the ingest checksums, and compact rows of wide tables. All six runs passed.
+
+| Figure | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Lag p50 (ms) | 10.9, 9.5, 9.5 | 9.8, 9.8, 10.1 |
+| Lag p99 (ms) | 29.6, 28.9, 18.6 | 26.6, 19.0, 22.2 |
+| CPU seconds per million changes | 4.15, 3.84, 3.53 | 3.89, 3.68, 4.11 |

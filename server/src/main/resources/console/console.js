@@ -27,6 +27,7 @@ function showSummary(text, isHealthy, links = []) {
 
 function showError(error) {
   document.body.classList.add("outdated");
+  showUnknownSources();
   const note = lastRefresh ? ` The figures below are old, from ${lastRefresh.time.toLocaleTimeString()}.` : "";
   const links = (lastRefresh?.nodes ?? []).map((node) =>
     Object.assign(createElement("a", `Node ${node.node_id}`), { href: `//${node.host.includes(":") ? `[${node.host}]` : node.host}:${node.http_port}/` }));
@@ -43,10 +44,7 @@ async function refreshSummary() {
   const [sources, nodes] = await Promise.all([
     queryStatus("SELECT * FROM system.sources ORDER BY name"),
     queryStatus("SELECT * FROM system.nodes ORDER BY node_id"),
-  ]).catch((error) => {
-    showUnknownSources();
-    throw error;
-  });
+  ]);
   const { text, isHealthy } = showSources(sources);
   const downNodes = nodes.filter((node) => node.state === "down");
   lastRefresh = { time: new Date(), nodes };

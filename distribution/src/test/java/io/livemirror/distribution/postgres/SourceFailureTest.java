@@ -137,6 +137,25 @@ class SourceFailureTest extends MirrorTestBase {
         }
     }
 
+    @Test
+    void viewKeepsItsColumnOnAServerWithOtherColumnNumbers() throws Exception {
+        try (TestPostgres first = new TestPostgres();
+                TestPostgres second = new TestPostgres()) {
+            String script = "CREATE TABLE item (id int PRIMARY KEY, %s); INSERT INTO item (id, price, cost) VALUES (1, 100, 60)";
+            shard = Shard.create(first, shard.name());
+            shard.execute(script.formatted("price int, cost int"));
+            cluster.execute(shard.formatCreateSource());
+            assertEqualAfterLoad(shard, "TABLE item");
+            cluster.execute("CREATE VIEW report AS SELECT price FROM item");
+            Shard moved = Shard.create(second, shard.name());
+            moved.execute(script.formatted("cost int, price int"), "UPDATE item SET price = 101");
+
+            cluster.execute("ALTER SOURCE %s CONNECTION '%s' RELOAD".formatted(shard.name(), moved.formatUrl()));
+            assertEqualAfterLoad(moved, "SELECT price, cost FROM item");
+            assertThat(queryMirror(moved, "TABLE report")).containsExactly("101");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void copiedClusterTouchesOnlyItsOwnSlot(boolean isFromBackup) throws Exception {

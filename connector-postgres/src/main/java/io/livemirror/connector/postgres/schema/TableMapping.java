@@ -124,6 +124,22 @@ public record TableMapping(
                 ambiguousXid);
     }
 
+    public TableMapping withOid(int oid) {
+        return new TableMapping(
+                source.withOid(oid),
+                tableId,
+                columnIds,
+                layouts,
+                reloadCount,
+                isLoaded,
+                problem,
+                staleColumnIds,
+                purges,
+                removedRanges,
+                wasMember,
+                ambiguousXid);
+    }
+
     TableMapping withProblem(int mirroredId, String message) {
         return new TableMapping(
                 source,

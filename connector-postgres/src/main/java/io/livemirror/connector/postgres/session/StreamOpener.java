@@ -120,12 +120,27 @@ final class StreamOpener {
             startLsn = slot.createSlot(connection);
         }
         SourceConnection replication = connect(Purpose.REPLICATION);
-        state = new MappingState(ServerIdentity.read(replication, slot), mappings);
+        ServerIdentity newIdentity = ServerIdentity.read(replication, slot);
+        if (state != null && !state.identity().systemId().equals(newIdentity.systemId())) {
+            discardOids(mappings);
+        }
+        state = new MappingState(newIdentity, mappings);
         SenderPosition position = new SenderPosition(startLsn, context.store().writeState(state, saved.stateId()));
         if (isStateLost) {
             emptyUnmappedTables(mappings);
         }
         return new Start(startStream(replication, startLsn), position, state, state.identity(), reader);
+    }
+
+    /**
+     * On another system, an equal OID or column number is a coincidence, and must not count as a rename. The tables are
+     * numbered from 1 instead, in the range of the system catalogs, so they match only by name.
+     */
+    private static void discardOids(Map<String, TableMapping> mappings) {
+        int oid = 0;
+        for (Map.Entry<String, TableMapping> entry : mappings.entrySet()) {
+            entry.setValue(entry.getValue().withOid(++oid));
+        }
     }
 
     /** A state can be damaged, and a restored checkpoint can name one that was deleted since. Only a reload continues then. */

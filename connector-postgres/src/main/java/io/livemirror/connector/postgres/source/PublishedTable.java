@@ -53,6 +53,25 @@ public record PublishedTable(
         hierarchy = Objects.requireNonNullElse(hierarchy, TableHierarchy.NONE);
     }
 
+    public PublishedTable withOid(int newOid) {
+        return new PublishedTable(
+                newOid,
+                schemaName,
+                name,
+                isPartitioned,
+                columns,
+                keyNames,
+                keyProblem,
+                rowFilterOid,
+                membership,
+                fileNodes,
+                versions,
+                hasUnexplainedFile,
+                unpublishedNames,
+                hierarchy,
+                maxColumnNumber);
+    }
+
     /** Returns the quoted, qualified name. */
     public String formatName() {
         return BindingRegistry.formatName(schemaName, name);
