@@ -18,6 +18,7 @@ shard drops it without a replacement, its new columns fail for those shards unti
 | --- | --- |
 | Match the shards' columns by `attnum` | A shard that was restored from a dump has lost its gaps. |
 | Take the next new column for the replacement | It is wrong if the migration adds and drops a third column in between. |
+| Also leave a column that another shard fills | Each shard then hid the other's column for good, which seed 18 of `RandomMigrationTest` showed. |
 
 **Tests.** `ShardDifferenceTest.columnNameThatOnlyTheStreamShowsMatchesTheOtherShardsColumn` and `columnThatMayHaveHadTheOtherShardsNameIsRefused`.
 

@@ -72,5 +72,6 @@ def main() -> tuple[bool, str]:
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--control", action="store_true", help="leave out the trigger")
 parser.add_argument("--postgres-version", type=int, choices=(15, 18), default=18)
+parser.add_argument("--drop", action="store_true", help="drop the partition instead of detaching it")
 arguments = parser.parse_args()
 run_main("transient_partition_is_missed", main)

@@ -171,13 +171,16 @@ final class ColumnMatcher {
         if (column == null || !mirrored.isAlterable() || mirrored.origin.excludedColumnNames.contains(column.name())) {
             return;
         }
+        // If this shard left a column that it shares, each could hide the other's for good.
+        if (peers.stream()
+                .flatMap(peer -> peer.columns().stream())
+                .anyMatch(other -> other.name().equals(column.name())
+                        || Objects.equals(other.columnId(), columnIds.get(number)))) {
+            return;
+        }
         for (TableBinding peer : peers) {
             int columnId = peer.findColumnId(name);
-            if (mirrored.findColumn(columnId) != null
-                    && !columnIds.containsValue(columnId)
-                    && peer.columns().stream()
-                            .noneMatch(other -> other.name().equals(column.name())
-                                    || Objects.equals(other.columnId(), columnIds.get(number)))) {
+            if (mirrored.findColumn(columnId) != null && !columnIds.containsValue(columnId)) {
                 columnIds.put(number, columnId);
                 mirrored.origin.formerColumnIds.put(name, columnId);
                 return;
