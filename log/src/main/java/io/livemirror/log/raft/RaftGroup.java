@@ -261,6 +261,11 @@ public final class RaftGroup {
         return leadership != null && leadership.isBlockedBy(MemberFlags.LOG_FULL, 0);
     }
 
+    /** Returns whether this member accepts no data until a larger transaction of another group has ended. */
+    public boolean isDeferred() {
+        return node.isDeferred(this);
+    }
+
     /** Returns why {@link #isLogFull} holds. */
     public String describeFullLog() {
         return leadership == null || node.isFull(this)

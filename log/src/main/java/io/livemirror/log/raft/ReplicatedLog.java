@@ -309,6 +309,10 @@ public final class ReplicatedLog implements Closeable {
                 : "the log of node %d is full: %s".formatted(nodeId, space.describeLimit());
     }
 
+    boolean isDeferred(RaftGroup group) {
+        return arbiter.isDeferred(group);
+    }
+
     boolean isFull(RaftGroup group) {
         return space.isFull() || arbiter.isDeferred(group);
     }

@@ -90,6 +90,7 @@ public final class IngestCoordinator {
     /** Logs what it can, and acknowledges the entries up to {@code savedIndex}, after which the log has {@code savedState}. */
     public void advanceStreams(long savedIndex, SourceState savedState) {
         expireStreams();
+        itemMemory.setDeferred(group.isDeferred());
         appendItems();
         if (controller != null && group.isLeader()) {
             LivemirrorException oversized = controller.applyVerdict(local);

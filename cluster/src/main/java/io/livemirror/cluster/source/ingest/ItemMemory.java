@@ -19,6 +19,7 @@ final class ItemMemory {
     private long grantedBytes;
 
     private long holdStartMicros;
+    private boolean isDeferred;
 
     ItemMemory(SharedWindow.Share share, Collection<RemoteStream> streams) {
         this.share = share;
@@ -31,6 +32,9 @@ final class ItemMemory {
         if (requiredBytes <= 0) {
             return true;
         }
+        if (isDeferred) {
+            return false;
+        }
         holdStartMicros = share.getBytes() == 0 || grantedBytes > 0 ? nowMicros : holdStartMicros;
         grantedBytes = 0;
         requestedBytes = share.tryGrow(requiredBytes) ? 0 : requiredBytes;
@@ -39,7 +43,17 @@ final class ItemMemory {
 
     /** Returns whether a missing item would be dropped again, so that its sender should not repeat it yet. */
     boolean isWaiting() {
-        return requestedBytes > 0;
+        return requestedBytes > 0 || isDeferred;
+    }
+
+    /** Sets whether the source waits for another's transaction. It then takes no turns, each of which would delay that one. */
+    void setDeferred(boolean newIsDeferred) {
+        if (newIsDeferred && !isDeferred) {
+            streams.forEach(RemoteStream::discardItems);
+            grantedBytes = 0;
+            releaseShare();
+        }
+        isDeferred = newIsDeferred;
     }
 
     /** States that the sender repeats no item, because another member has relayed it or the epoch has ended. */
@@ -58,7 +72,7 @@ final class ItemMemory {
 
     /** Gives back what the queues no longer need. Items that wait for a full log must not keep out another source's. */
     void settleShare(int windowBytes, long nowMicros) {
-        if (isWaiting() && share.getBytes() >= requestedBytes) {
+        if (requestedBytes > 0 && share.getBytes() >= requestedBytes) {
             grantedBytes = requestedBytes;
             requestedBytes = 0;
             holdStartMicros = nowMicros;

@@ -77,6 +77,21 @@ class ItemMemoryTest {
         assertThat(environment.itemWindow().getUsedBytes()).isZero();
     }
 
+    @Test
+    void deferredSourceTakesNoTurn() {
+        Source deferred = new Source();
+        Source preferred = new Source();
+        assertThat(deferred.receiveItem(0)).isTrue();
+
+        deferred.memory.setDeferred(true);
+        assertThat(deferred.receiveItem(0)).isFalse();
+        assertThat(deferred.memory.isWaiting()).isTrue();
+        assertThat(preferred.receiveItem(0)).isTrue();
+
+        deferred.memory.setDeferred(false);
+        assertThat(deferred.memory.isWaiting()).isFalse();
+    }
+
     private final class Source {
         final IncomingMessage message = new IncomingMessage(
                 null,
