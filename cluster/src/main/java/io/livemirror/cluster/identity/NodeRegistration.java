@@ -14,6 +14,7 @@ import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +44,8 @@ public final class NodeRegistration implements AutoCloseable {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(8);
     private static final int POLLS_PER_CATALOG_CHECK = 20;
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+    /** Allows for a forwarder's retries, and is below the 10 s after which a node ends a TLS handshake. */
+    private static final int CLOSE_TIMEOUT_MILLIS = 5000;
 
     private final CatalogService catalogs;
     private final StoreProbe probe;
@@ -299,11 +302,19 @@ public final class NodeRegistration implements AutoCloseable {
         }
     }
 
-    /** The kernel accepts connections for a process that is paused or has lost the object store. */
+    /**
+     * The kernel accepts connections for a process that is paused or has lost the object store. So does a port forwarder
+     * whose node has ended, but it then closes them.
+     */
     private static boolean acceptsConnection(NodeDefinition node) {
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(node.host(), node.peerPort()), CONNECT_TIMEOUT_MILLIS);
-            return true;
+            socket.setSoTimeout(CLOSE_TIMEOUT_MILLIS);
+            try {
+                return socket.getInputStream().read() >= 0;
+            } catch (SocketTimeoutException _) {
+                return true;
+            }
         } catch (IOException _) {
             return false;
         }

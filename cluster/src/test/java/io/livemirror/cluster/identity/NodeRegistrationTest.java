@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts of nodes on an object store, its copies and its clones. No node keeps running. */
 class NodeRegistrationTest {
@@ -126,6 +128,26 @@ class NodeRegistrationTest {
 
         CatalogService replacement = startNode(store, ORIGINAL, createNode(2, 1), "empty");
         assertThat(replacement.getCatalog().identity().disks().get(2).id()).isEqualTo("empty");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void portForwarderWithoutItsNodeDoesNotHoldTheId(boolean resetsConnection) throws Exception {
+        try (ServerSocket forwarder = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+                while (true) {
+                    try (Socket connection = forwarder.accept()) {
+                        connection.setSoLinger(resetsConnection, 0);
+                    }
+                }
+            }));
+            NodeDefinition node = createNode(1, forwarder.getLocalPort());
+            startNode(store, ORIGINAL, node, "disk");
+
+            CatalogService replacement = startNode(store, ORIGINAL, node, "empty");
+
+            assertThat(replacement.getCatalog().identity().disks().get(1).id()).isEqualTo("empty");
+        }
     }
 
     private CatalogService startNode(ObjectStore objects, StoreLocation location, NodeDefinition node, String diskId)
