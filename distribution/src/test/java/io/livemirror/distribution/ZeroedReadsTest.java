@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
@@ -67,18 +68,44 @@ class ZeroedReadsTest {
         node.destroyForcibly().onExit().join();
         IoUtil.delete(directory.resolve("data/object-cache").toFile(), false);
         zeroesDataFiles = true;
-        List<String> keys = listSourceObjects();
+        Map<String, byte[]> originals =
+                listSourceObjects().stream().collect(Collectors.toMap(key -> key, objects::get));
         // The start waits for readiness for two checkpoint intervals.
         startNode();
         insertRows(3);
-        assertThat(readReadinessStatus()).isEqualTo(503);
-        assertThat(runSql("SELECT sum(id) FROM item").requireFailure()).contains(".flush is corrupt");
-        assertThat(listSourceObjects()).isSubsetOf(keys);
+        String fileKey = assertUnreadableFile(originals);
+        // The earlier manifests are deleted only once one that defers the table's changes is committed.
+        waitUntil(() -> assertThat(listSourceObjects())
+                .anyMatch(key -> key.endsWith(".changes"))
+                .noneMatch(key -> key.endsWith(".checkpoint") && originals.containsKey(key)));
+        node.destroyForcibly().onExit().join();
+        IoUtil.delete(directory.resolve("data/object-cache").toFile(), false);
+        startNode();
+        assertThat(assertUnreadableFile(originals)).isEqualTo(fileKey);
 
         zeroesDataFiles = false;
         waitUntil(() -> assertThat(readReadinessStatus()).isEqualTo(200));
         assertThat(runSql("SELECT count(DISTINCT id) || ' rows' FROM item").requireSuccess())
                 .contains(3 * ROW_COUNT + " rows");
+        assertThat(runSql("SELECT 'sum ' || sum(id) || '.' FROM item").requireSuccess())
+                .contains("sum " + IntStream.range(ROW_COUNT, 4 * ROW_COUNT).sum() + ".");
+    }
+
+    /** Returns the key of the file that queries fail on. It must still be stored, and no data file may be new or changed. */
+    private String assertUnreadableFile(Map<String, byte[]> originals) throws IOException {
+        assertThat(readReadinessStatus()).isEqualTo(503);
+        String error = runSql("SELECT sum(id) FROM item").requireFailure();
+        assertThat(error).contains(".flush is corrupt");
+        originals.forEach((key, content) ->
+                assertThat(objects.getOrDefault(key, content)).as(key).isEqualTo(content));
+        List<String> keys = listSourceObjects();
+        assertThat(keys)
+                .allMatch(key -> originals.containsKey(key)
+                        || key.matches(".*[.](changes|listing|deletions|position|checkpoint)"));
+        return keys.stream()
+                .filter(key -> error.contains(key + " is corrupt"))
+                .findFirst()
+                .orElseThrow();
     }
 
     private List<String> listSourceObjects() {
