@@ -11,11 +11,17 @@
   gets its store with its first change.
 - Pins kept the bitmaps and objects of any number of replaced files. Above an eighth of the heap, the oldest snapshots are released with
   `53200`, as they are on a full disk.
+- The bitmaps of current files, 2 KB per file and 4 KB per table had no bound. `MetadataBudget` counts them against the heap that replay can do without.
+  Above that, a replica closes with `53200`, and its restores fail before they fill the heap. Its log keeps the changes, the node and its other
+  replicas go on, and it returns on a node with room.
+- Cached plans kept the definitions of wide tables without counting them: about 15 MiB against a share of 4 MiB in a dump of the stress test.
+- Replay's scratch space kept closed files and their footers reachable, 20 MiB in that dump. A file now drops its footer when it closes.
 
-**Not fixed.** The bitmaps of current files, and about 2 KB per file, still have no bound. Releasing them needs bitmaps that can move to the disk.
+**Not fixed.** That limit is a refusal: bitmaps still cannot leave the heap, so a node's `memory` bounds its rows.
 
-**Rejected.** Soft references for footers: they are cleared only when the heap is nearly full, and queries fail before that.
+**Rejected.** Soft references for footers: they are cleared only when the heap is nearly full, and queries fail before that. Bitmaps in a
+mapped local file: they would be the only data read from a disk without a checksum, and one wrong bit is a wrong answer.
 
-**Tests.** `FooterBudgetTest` and `ManyTablesMemoryTest`.
+**Tests.** `FooterBudgetTest`, `MetadataBudgetTest`, `CachingQueryPlannerTest` and `ManyTablesMemoryTest`.
 
 **Cost.** Beyond the footers' budget, a file's blocks in the buffer pool are lost with its footer, and the planner gets no column ranges from it.

@@ -27,6 +27,7 @@ public final class DataFile {
     /** The objects of a {@link FileColumn}. */
     private static final int COLUMN_HEAP_BYTES = 400;
 
+    private static final int MIN_CACHED_COLUMN_COUNT = 8;
     private static final List<TypeKind> TYPE_KINDS = List.of(TypeKind.values());
 
     private final CheckedFile content;
@@ -222,8 +223,13 @@ public final class DataFile {
         int index = footer.findColumnIndex(columnId);
         if (index >= 0 && footer.columns.get(index) == null) {
             FileColumn column = createColumn(footer, index);
-            // A flush reads each column of a small file once, and caching those would evict the footers of six files.
-            if (rowCount <= EncodedColumn.BLOCK_ROW_COUNT && IoClass.getCurrent() == IoClass.MAINTENANCE) {
+            // The columns of a wide file take six times its footer, and a file of one block is cheap to read again.
+            FooterBudget current = budget;
+            if (rowCount <= EncodedColumn.BLOCK_ROW_COUNT
+                    && (IoClass.getCurrent() == IoClass.MAINTENANCE
+                            || (footer.createdCount.get() >= MIN_CACHED_COLUMN_COUNT
+                                    && current != null
+                                    && current.isMostlyUsed()))) {
                 return column;
             }
             if (footer.columns.compareAndSet(index, null, column)) {

@@ -18,7 +18,7 @@ public final class FooterBudget {
     /** In the order of a clock sweep. Weak, so that a file that is never closed does not keep its whole store reachable. */
     private final SequencedMap<WeakReference<Entry>, Long> bytesByEntry = new LinkedHashMap<>();
 
-    private long usedBytes;
+    private volatile long usedBytes;
 
     /** A loaded footer. The budget calls these methods under its lock. */
     interface Entry {
@@ -40,7 +40,15 @@ public final class FooterBudget {
         this.limitBytes = limitBytes;
     }
 
-    public synchronized long getUsedBytes() {
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
+    boolean isMostlyUsed() {
+        return usedBytes > limitBytes / 2;
+    }
+
+    public long getUsedBytes() {
         return usedBytes;
     }
 

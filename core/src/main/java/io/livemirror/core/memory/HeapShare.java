@@ -42,8 +42,12 @@ public enum HeapShare {
         for (HeapShare share : values()) {
             totalWeight += share.weight;
         }
+        return computeDividedBytes(heapBytes) / totalWeight * weight;
+    }
+
+    /** Returns the sum of all bounds. */
+    public static long computeDividedBytes(long heapBytes) {
         // Only a heap far below a node's minimum reaches the lower limit.
-        long dividedBytes = Math.max(heapBytes - heapBytes / HEADROOM_DIVISOR - BASE_BYTES, heapBytes / 4);
-        return dividedBytes / totalWeight * weight;
+        return Math.max(heapBytes - heapBytes / HEADROOM_DIVISOR - BASE_BYTES, heapBytes / 4);
     }
 }

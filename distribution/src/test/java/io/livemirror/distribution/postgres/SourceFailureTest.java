@@ -141,7 +141,8 @@ class SourceFailureTest extends MirrorTestBase {
     void viewKeepsItsColumnOnAServerWithOtherColumnNumbers() throws Exception {
         try (TestPostgres first = new TestPostgres();
                 TestPostgres second = new TestPostgres()) {
-            String script = "CREATE TABLE item (id int PRIMARY KEY, %s); INSERT INTO item (id, price, cost) VALUES (1, 100, 60)";
+            String script =
+                    "CREATE TABLE item (id int PRIMARY KEY, %s); INSERT INTO item (id, price, cost) VALUES (1, 100, 60)";
             shard = Shard.create(first, shard.name());
             shard.execute(script.formatted("price int, cost int"));
             cluster.execute(shard.formatCreateSource());

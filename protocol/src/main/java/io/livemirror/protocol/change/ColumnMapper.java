@@ -12,6 +12,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.ValueValidator;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * columns since, and optionally validates their values.
  */
 final class ColumnMapper {
+    /** Replay parses such a key to compare it, which takes up to 50 times its size. PostgreSQL's indexes accept far less. */
+    private static final int MAX_PARSED_KEY_BYTES = 1 << 20;
+
     private final TableSchema schema;
     private final int sentVersion;
     private final byte[] operations;
@@ -116,6 +120,7 @@ final class ColumnMapper {
         DataType storedType = column.type().getStoredType();
         if (validates) {
             validateAbsentValues(sent, column, rowCount);
+            validateKeySizes(sent, column, rowCount);
             DataType valueType = sent.type().equals(storedType) ? column.type() : sent.type();
             if (!ColumnPrechecks.isKnownValid(valueType, sent.vector(), rowCount)) {
                 validateValues(new SentColumn(sent.id(), valueType, sent.vector(), sent.omitted()), column, rowCount);
@@ -229,6 +234,27 @@ final class ColumnMapper {
                 if (isInsert[rowIndex] && sent.isOmitted(rowIndex)) {
                     throw createMalformed("an insert omits column \"%s\"".formatted(column.name()));
                 }
+            }
+        }
+    }
+
+    private void validateKeySizes(SentColumn sent, ColumnSchema column, int rowCount) {
+        if (!(sent.vector() instanceof BytesVector bytes)
+                || bytes.data().length <= MAX_PARSED_KEY_BYTES
+                || !schema.keyColumnIds().contains(column.id())
+                || ValueOrder.isIdentity(ValueOrder.getPrimaryKeyType(column.type()))) {
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (bytes.lengths()[rowIndex] > MAX_PARSED_KEY_BYTES) {
+                throw createInvalid(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        column,
+                        "a key value of %d bytes exceeds the limit of %d for type %s"
+                                .formatted(
+                                        bytes.lengths()[rowIndex],
+                                        MAX_PARSED_KEY_BYTES,
+                                        column.type().formatName()));
             }
         }
     }

@@ -19,8 +19,11 @@ import io.livemirror.sql.optimizer.Optimizer;
 import io.livemirror.sql.physical.PhysicalPlanner;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
+import io.livemirror.sql.relation.RelationRead;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the plans of recent statements, and reuses one while the catalog still gives the answers that it was planned from. */
@@ -32,6 +35,7 @@ public final class CachingQueryPlanner implements QueryPlanner {
     private static final long MAX_TOTAL_BYTES = HeapShare.PLAN_CACHE.getBytes();
 
     private static final int MAX_ENTRY_COUNT = 1024;
+    private static final long BYTES_PER_COLUMN = 128;
 
     /** In order of last use. */
     private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(MAX_ENTRY_COUNT, 0.75f, true);
@@ -51,10 +55,28 @@ public final class CachingQueryPlanner implements QueryPlanner {
             PlanDependencies dependencies = new PlanDependencies();
             PlannedQuery query = createPlan(select.query(), key, dependencies.wrapLookup(lookup));
             entry = new Entry(
-                    query, dependencies, 2L * statementText.length() + PlanNodes.estimateRetainedBytes(query.plan()));
+                    query,
+                    dependencies,
+                    2L * statementText.length()
+                            + PlanNodes.estimateRetainedBytes(query.plan())
+                            + estimateColumnBytes(query));
             addEntry(key, entry);
         }
         return entry.query;
+    }
+
+    /** A plan keeps the definitions of its tables, also after the catalog has replaced them. */
+    private static long estimateColumnBytes(PlannedQuery query) {
+        long columnCount = query.columns().size();
+        Set<Integer> tableIds = new HashSet<>();
+        for (RelationRead read : query.reads()) {
+            columnCount += read.columnNames().size();
+            if (read.relation() instanceof Relation.MirroredTable table
+                    && tableIds.add(table.schema().id())) {
+                columnCount += table.schema().columns().size();
+            }
+        }
+        return BYTES_PER_COLUMN * columnCount;
     }
 
     private static PlannedQuery createPlan(Query query, Key key, RelationLookup lookup) {

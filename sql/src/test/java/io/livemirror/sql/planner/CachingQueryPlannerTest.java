@@ -3,12 +3,15 @@ package io.livemirror.sql.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.type.DataType;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CachingQueryPlannerTest {
@@ -29,6 +32,26 @@ class CachingQueryPlannerTest {
         assertThat(planQuery().plan()).isNotEqualTo(afterGrowth.plan());
         catalog.addTable(5000, "CREATE TABLE hub (hub_id integer PRIMARY KEY, name integer)");
         assertThat(planQuery().columns().getFirst().type()).isEqualTo(DataType.INTEGER);
+    }
+
+    @Test
+    void countsTheDefinitionsThatPlansOfWideTablesKeep() {
+        // A column's definition takes over 100 bytes, and the cache has room for more entries than this.
+        int queryCount = 900;
+        long columnCount = HeapShare.PLAN_CACHE.getBytes() / queryCount / 100 + 1;
+        catalog.addTable(
+                1,
+                LongStream.range(0, columnCount)
+                        .mapToObj(index -> ", column_" + index + " text")
+                        .collect(Collectors.joining("", "CREATE TABLE wide (id integer PRIMARY KEY", ")")));
+        PlannedQuery first = planQuery();
+
+        for (int index = 0; index < queryCount; index++) {
+            String sql = "SELECT id + %d FROM wide".formatted(index);
+            planner.planQuery(sql, SqlParser.parseSelect(sql), List.of(), catalog);
+        }
+
+        assertThat(planQuery()).isNotSameAs(first);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.livemirror.objectstore.ObjectStore.Caching;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.maintenance.IndexLoader;
 import io.livemirror.storage.maintenance.InlineReplay;
+import io.livemirror.storage.memory.MetadataBudget;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;
@@ -189,9 +190,15 @@ final class CheckpointRestorer {
             return;
         }
         List<RowGroup> groups = new ArrayList<>();
+        MetadataBudget metadata = context.budget().getMetadataBudget();
         try {
-            context.objects().openObjects(stored.files(), this::openRowGroup, groups::add);
+            context.objects().openObjects(stored.files(), this::openRowGroup, group -> {
+                groups.add(group);
+                metadata.addBytes(group.estimateMetadataBytes());
+            });
         } finally {
+            // From here on the table counts them.
+            groups.forEach(group -> metadata.addBytes(-group.estimateMetadataBytes()));
             // After a failure, closing the store closes them.
             table.replaceGroups(List.of(), groups);
         }
@@ -211,6 +218,7 @@ final class CheckpointRestorer {
     }
 
     private RowGroup openRowGroup(RangeObject object) throws IOException {
+        context.budget().getMetadataBudget().checkRoomForRestore();
         FileData file = openRequired(object, _ -> FileData.openFile(context.objects(), object, Caching.BACKGROUND));
         return RowGroup.createForFile(file, object.firstRowId(), object.endRowId(), object);
     }

@@ -197,6 +197,9 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public boolean doWork() {
+        if (!tables.getTables().isEmpty()) {
+            context.budget().getMetadataBudget().checkRoomForReplay();
+        }
         if (jobs.finishNextJob()) {
             return true;
         }

@@ -17,6 +17,7 @@ import io.livemirror.storage.checkpoint.StoredObjectInventory;
 import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.MemoryUsage;
+import io.livemirror.storage.memory.MetadataBudget;
 import io.livemirror.storage.object.DroppedSources;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectReferences;
@@ -57,12 +58,23 @@ public final class LocalStorageEngine implements StorageEngine {
     public LocalStorageEngine(
             StorageConfiguration configuration, Disk disk, ObjectStore objectStore, Clock clock, Executor background)
             throws IOException {
+        this(configuration, MetadataBudget.createForHeap(), disk, objectStore, clock, background);
+    }
+
+    public LocalStorageEngine(
+            StorageConfiguration configuration,
+            MetadataBudget metadata,
+            Disk disk,
+            ObjectStore objectStore,
+            Clock clock,
+            Executor background)
+            throws IOException {
         this.configuration = configuration;
         this.disk = disk;
         this.objectStore = objectStore;
         this.clock = clock;
         this.background = background;
-        budget = new MemoryBudget(configuration.memoryLimitBytes(), background);
+        budget = new MemoryBudget(configuration.memoryLimitBytes(), metadata, background);
         long outputBufferBytes = Math.clamp(configuration.memoryLimitBytes() / 40, 1 << 12, 32 << 20);
         spillDirectory = new SpillDirectory(disk, configuration.spillDirectory(), outputBufferBytes);
         // Loads the JSON library now, and not on a replay thread.

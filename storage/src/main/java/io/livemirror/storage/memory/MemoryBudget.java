@@ -29,6 +29,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final long bufferHeapLimitBytes;
     private final long historyLimitBytes;
     private final long retiredLimitBytes;
+    private final MetadataBudget metadata;
     private final PagePool pages;
     private final BufferPool bufferPool;
     private final MemoryAccount bufferAccount;
@@ -55,6 +56,11 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     public MemoryBudget(long limitBytes, Executor background) {
+        this(limitBytes, MetadataBudget.createForHeap(), background);
+    }
+
+    public MemoryBudget(long limitBytes, MetadataBudget metadata, Executor background) {
+        this.metadata = metadata;
         this.limitBytes = limitBytes;
         bufferHeapLimitBytes = Math.min(limitBytes / BUFFER_HEAP_LIMIT_DIVISOR, HeapShare.WRITE_BUFFERS.getBytes());
         historyLimitBytes = Math.min(limitBytes / HISTORY_LIMIT_DIVISOR, HeapShare.HISTORY.getBytes());
@@ -67,6 +73,10 @@ public final class MemoryBudget implements AutoCloseable {
         retiredAccount = new MemoryAccount(pages);
         retiredLimitBytes = Math.min(2 * limitBytes, Runtime.getRuntime().maxMemory()) / RETIRED_LIMIT_DIVISOR;
         bufferPool = new BufferPool(limitBytes, this::computeBufferPoolBytes);
+    }
+
+    public MetadataBudget getMetadataBudget() {
+        return metadata;
     }
 
     public MemoryAccount getBufferAccount() {

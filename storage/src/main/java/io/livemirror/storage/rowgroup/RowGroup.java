@@ -30,6 +30,7 @@ public final class RowGroup {
     private final DeletionChain chain;
     private final @Nullable RangeObject object;
     private final int firstRowIndex;
+    private final boolean isCreatedForFile;
     private volatile long endRowId;
     private volatile int endRowIndex;
     private volatile RowData data;
@@ -53,6 +54,7 @@ public final class RowGroup {
         this.liveBits = liveBits;
         this.object = object;
         chain = new DeletionChain();
+        isCreatedForFile = data instanceof FileData;
         firstRowIndex = rowIds.countRowsBefore(firstRowId);
         endRowIndex = rowIds.countRowsBefore(endRowId);
         deletedCount = endRowIndex - firstRowIndex - Bitmaps.countSetBits(liveBits);
@@ -335,6 +337,11 @@ public final class RowGroup {
     /** Returns the heap that the row group takes besides its values, its history and its file's footer. */
     public long estimateHeapBytes() {
         return FIXED_HEAP_BYTES + (long) Long.BYTES * liveBits.length;
+    }
+
+    /** Like {@link #estimateHeapBytes}, but 0 for a write buffer, whose own budget counts that. It never changes. */
+    public long estimateMetadataBytes() {
+        return isCreatedForFile ? estimateHeapBytes() : 0;
     }
 
     /** Returns the number of the first source version that has this row group. */

@@ -40,6 +40,9 @@ public final class TableStore {
     /** A block of defaults of this many ASCII characters still fits a dictionary's path through the file writer. */
     private static final int MAX_COPIED_DEFAULT_LENGTH = 512;
 
+    /** The objects of a store, of its maintenance and of its entry in a checkpoint. */
+    private static final int FIXED_HEAP_BYTES = 4 << 10;
+
     private final SourceContext context;
     /** The size of the files of all tables of the source. */
     private final AtomicLong sourceFileBytes;
@@ -64,6 +67,7 @@ public final class TableStore {
     private boolean retainsDefinitions;
     private boolean isClosed;
     private boolean isChanged;
+    private long metadataBytes;
 
     TableStore(
             SourceContext context, TableSchema schema, AtomicLong sourceFileBytes, Consumer<TableStore> groupListener) {
@@ -78,6 +82,22 @@ public final class TableStore {
         version = new TableVersion(
                 RowGroupList.EMPTY, new IndexRun[0], 0, List.of(TableEpoch.INITIAL), timeline, changes, coder);
         context.snapshots().publishTable(id, version);
+        accountMetadata(FIXED_HEAP_BYTES);
+    }
+
+    private void accountMetadata(long byteCount) {
+        if (!isClosed) {
+            metadataBytes += byteCount;
+            context.budget().getMetadataBudget().addBytes(byteCount);
+        }
+    }
+
+    private static long sumHeapBytes(List<RowGroup> groups) {
+        long byteCount = 0;
+        for (RowGroup group : groups) {
+            byteCount += group.estimateMetadataBytes();
+        }
+        return byteCount;
     }
 
     public int getId() {
@@ -292,6 +312,7 @@ public final class TableStore {
                 changes,
                 version.keyCoder()));
         sourceFileBytes.addAndGet(sumFileBytes(added) - sumFileBytes(removed));
+        accountMetadata(sumHeapBytes(added) - sumHeapBytes(removed));
         tracker.recordReplacement(removed, added);
         groupListener.accept(this);
         added.forEach(group -> group.setFirstVersionNumber(versionNumber));
@@ -506,6 +527,7 @@ public final class TableStore {
 
     /** Retires all parts. New pins must already be unable to see the table. */
     void close(long endVersionNumber) {
+        accountMetadata(-metadataBytes);
         isClosed = true;
         changes.cancelRequests();
         deadVersions.clearEntries();

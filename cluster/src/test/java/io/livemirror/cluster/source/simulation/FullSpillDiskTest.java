@@ -41,6 +41,9 @@ class FullSpillDiskTest {
             cluster.waitUntil("the follower serves", cluster::isSettled);
             cluster.objectStore.failureProbability = 1;
             cluster.scheduler.runFor(10 * Scheduler.SECOND);
+            cluster.waitUntil(
+                    "the follower has had no memory for 5 s",
+                    () -> findWatermark(cluster.getNode(2), sender) < sender.savedWatermarkMicros - 5_000_000);
 
             cluster.objectStore.failureProbability = 0;
 

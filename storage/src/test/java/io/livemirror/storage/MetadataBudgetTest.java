@@ -1,0 +1,78 @@
+package io.livemirror.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.core.type.DataType;
+import io.livemirror.storage.fixture.ReplicaPair;
+import io.livemirror.storage.fixture.ReplicaPairTest;
+import io.livemirror.storage.fixture.TestReplica;
+import io.livemirror.storage.fixture.TestSchemas;
+import io.livemirror.storage.memory.MetadataBudget;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A replica whose tables, files and bitmaps do not fit the heap fails with an error, and loses nothing. */
+class MetadataBudgetTest extends ReplicaPairTest {
+    private static final int LIMIT_BYTES = 100_000;
+    private static final String REMEDY = "raise the node's memory setting";
+
+    private final MetadataBudget budget = new MetadataBudget(LIMIT_BYTES);
+    private TestReplica replica;
+
+    @BeforeEach
+    void createReplica(@TempDir Path directory) {
+        replica = pair.createReplica(directory, getMemoryLimitBytes(), budget);
+    }
+
+    @AfterEach
+    void closeReplica() {
+        replica.close();
+        assertThat(budget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void countsBitmapsUntilTheirFilesAreRemoved() {
+        int rowCount = 100_000;
+        pair.insertKeys(IntStream.range(0, rowCount));
+        pair.commitCheckpoint();
+        replica.restartStore();
+        assertThat(budget.getUsedBytes()).isGreaterThan(rowCount / Byte.SIZE);
+
+        long timestamp = pair.commitChanges(() -> source.truncateTable(TABLE_ID));
+        replica.replayAll();
+        replica.getStore().advanceHorizon(timestamp);
+        replica.finishWork(Duration.ofSeconds(1));
+
+        assertThat(budget.getUsedBytes()).isLessThan(rowCount / Byte.SIZE / 2);
+    }
+
+    @Test
+    void failsReplayAndRestoresUntilTheReplicaFits() {
+        int endTableId = 42;
+        for (int tableId = 2; tableId < endTableId; tableId++) {
+            source.defineTable(TestSchemas.createSchema(tableId, DataType.BIGINT));
+        }
+        long timestamp = pair.commitChanges(() -> IntStream.range(TABLE_ID, endTableId)
+                .forEach(tableId -> source.insertRow(tableId, ReplicaPair.createRow(1, "created"))));
+        pair.commitCheckpoint();
+
+        assertThatThrownBy(() -> replica.finishWork(Duration.ZERO)).hasMessageContaining(REMEDY);
+        assertThatThrownBy(replica::restartStore).hasMessageContaining(REMEDY);
+        replica.executor.runAllTasks();
+        assertThat(budget.getUsedBytes()).isZero();
+
+        IntStream.range(2, endTableId).forEach(source::dropTable);
+        pair.finishDelayedWork();
+        pair.commitCheckpoint();
+        replica.restartStore();
+        try (SnapshotPin pin = pair.pinSnapshot(replica, timestamp)) {
+            pair.assertSnapshot(pin);
+        }
+    }
+}
