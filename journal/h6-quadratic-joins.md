@@ -8,4 +8,7 @@ its joins, because one that fails could quote a filtered row.
 **Fix.** The guard is also an ordinary join key, whose null excludes a row at once. `LIKE` with a valid constant pattern, `lower` and a few other
 functions cannot fail, and so move into the view.
 
-**Test.** The script, and the guarded row `IN` in `queries.sql` for its answer. **Cost.** One more join key. Other calls still run after the view.
+**Wrong guess.** The key alone left the script failing. The [semi-join](h80-subqueries-on-unselected-rows.md) below the subquery's cast took it for a
+condition on every pair.
+
+**Test.** The script, `PlanShapeTest`, and the guarded row `IN` in `queries.sql` for its answer. **Cost.** One more join key. Other calls still run after the view.

@@ -163,6 +163,8 @@ final class SubqueryRestriction {
                         link -> !blockingColumns.isReadBy(link) && PredicatePushdown.canSubstitute(link, assignments))
                 .stream()
                 .map(link -> Assignment.substituteValues(link, assignments))
+                // A comparison with a constant is no key, so the semi-join would test every pair.
+                .filter(link -> !outerColumns.containsAll(ColumnSet.of(link)))
                 .toList();
     }
 

@@ -87,6 +87,25 @@ class PlanShapeTest {
     }
 
     @Test
+    void guardedRowInComparesNoPairsWithoutAKey() {
+        catalog.sourceCount = 1;
+        String query =
+                "SELECT hub_id < 2 AND (order_id, 6 / hub_id) IN (SELECT order_id, 6 / customer_id FROM orders) FROM parcel";
+
+        assertThat(formatShape(query)).contains("Limit(");
+        assertThat(catalog.explainQuery(query)).containsIgnoringCase("THEN true");
+    }
+
+    @Test
+    void pushesLikeIntoAViewOfAJoin() {
+        String pairs = "SELECT status FROM parcel JOIN orders USING (order_id)";
+        catalog.addView("pairs", pairs, "status");
+
+        assertThat(formatShape("SELECT 1 FROM pairs WHERE status LIKE 'a%'"))
+                .isEqualTo(formatShape("SELECT 1 FROM (" + pairs + ") p WHERE status LIKE 'a%'"));
+    }
+
+    @Test
     void pushesImpliedPredicatesToBothScans() {
         assertThat(catalog.explainQuery("SELECT 1 FROM parcel JOIN orders USING (order_id) WHERE orders.order_id = 7")
                         .lines())
