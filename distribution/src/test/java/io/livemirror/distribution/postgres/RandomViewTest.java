@@ -101,39 +101,26 @@ class RandomViewTest extends MirrorTestBase {
                             .replace("{p}", "p" + round)
                             .replace("{s}", "s" + round)
                             .replace("{v}", inner));
-            expectedRowsByQuery.put("TABLE " + view, queryAfterLoad("TABLE " + view));
+            expectedRowsByQuery.put("TABLE " + view, queryMirror(shard, "TABLE " + view));
         }
         Set<String> addedColumns = new HashSet<>();
+        history.clear();
         for (int step = 0; step < STEP_COUNT; step++) {
             String table = (random.nextBoolean() ? "p" : "s") + round;
             alterTable(table, columnsByTable.get(table), addedColumns, isSourceAltered);
             for (Map.Entry<String, List<String>> view : expectedRowsByQuery.entrySet()) {
                 try {
-                    assertThat(queryAfterLoad(view.getKey()))
+                    assertThat(queryMirror(shard, view.getKey()))
                             .as("%s after %s", view.getKey(), history)
                             .containsExactlyInAnyOrderElementsOf(view.getValue());
                     answerCount++;
                 } catch (SQLException exception) {
-                    assertThat(isSourceAltered)
+                    assertThat(isSourceAltered && history.stream().anyMatch(sql -> sql.matches(".* (DROP|TYPE) .*")))
                             .as("%s after %s", exception, history)
                             .isTrue();
                     assertThat((Throwable) exception).as("%s", history).hasMessageContaining("CREATE OR REPLACE VIEW");
                     refusalCount++;
                 }
-            }
-        }
-    }
-
-    /** Adding a column on the mirror that it had dropped, and that the source has, reloads the table. */
-    private List<String> queryAfterLoad(String query) throws Exception {
-        for (int attemptCount = 0; ; attemptCount++) {
-            try {
-                return queryMirror(shard, query);
-            } catch (SQLException exception) {
-                if (!exception.getMessage().contains("is incomplete") || attemptCount == 1000) {
-                    throw exception;
-                }
-                Thread.sleep(50);
             }
         }
     }
@@ -176,6 +163,10 @@ class RandomViewTest extends MirrorTestBase {
                 assertThat(exception.getSQLState()).as("%s", history).isEqualTo("2BP01");
                 refusalCount++;
                 return;
+            }
+            if (action.contains("ADD ")) {
+                // Adding a column that the mirror had dropped, and that the source has, reloads the table.
+                assertEqualAfterLoad(shard, "SELECT id FROM " + table);
             }
         }
         columns.clear();
