@@ -4,5 +4,5 @@
 error for the source. By the logs' times, the leadership had moved just after the damage, to a node that had not yet cached the newest state. Only the
 leader repaired the object, so the one intact copy went unused.
 
-Each member that does not lead now repairs the newest state from its cache too, which costs it one read every 10 s. That test then passed. No test forces
-the change of leader at that moment, and there is no script.
+Each member that does not lead now repairs the newest state from its cache too, which costs it one read every 10 s. That test then passed. `PostgresFollowerTest`
+starts from the state after that change of leader. There is no script.
