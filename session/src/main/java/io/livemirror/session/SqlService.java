@@ -1,6 +1,7 @@
 package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -55,9 +57,15 @@ public final class SqlService implements AutoCloseable {
     public SqlService(SqlEnvironment environment) {
         this.environment = environment;
         // The node that completes an upgrade raises the feature level just before this.
-        if (ViewBindings.hasUnboundViews(environment.catalogService().getCatalog())) {
-            environment.catalogService().update(ViewBindings::bindStoredViews);
-        }
+        AtomicBoolean hasLevel2 = new AtomicBoolean(
+                environment.catalogService().getCatalog().features().hasLevel2());
+        bindStoredViews(environment.catalogService());
+        // No node starts if the upgrade ends with a drain.
+        environment.catalogService().addListener(catalog -> {
+            if (catalog.features().hasLevel2() && !hasLevel2.getAndSet(true)) {
+                Thread.startVirtualThread(() -> bindStoredViews(environment.catalogService()));
+            }
+        });
         environment.catalogService().addListener(definitionHistory::addCatalog);
         MemoryPool queryMemory = environment.gateway().getMemoryPool();
         memoryPool = queryMemory.createChild(queryMemory.getLimitBytes() * 3 / 10);
@@ -83,6 +91,12 @@ public final class SqlService implements AutoCloseable {
                 TIMEOUT_CHECK_PERIOD_MILLIS,
                 TIMEOUT_CHECK_PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    private static void bindStoredViews(CatalogService catalogs) {
+        if (ViewBindings.hasUnboundViews(catalogs.getCatalog())) {
+            catalogs.update(ViewBindings::bindStoredViews);
+        }
     }
 
     public QueryMetrics getMetrics() {

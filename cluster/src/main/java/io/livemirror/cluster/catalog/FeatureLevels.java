@@ -22,6 +22,11 @@ public record FeatureLevels(int clusterLevel, SortedMap<Integer, Integer> highes
         return clusterLevel >= 2;
     }
 
+    /** Returns whether each of {@code nodeIds} has registered a release that supports a higher level than the cluster's. */
+    public boolean canRaiseLevel(Set<Integer> nodeIds) {
+        return !nodeIds.isEmpty() && nodeIds.stream().allMatch(id -> highestLevels.getOrDefault(id, 0) > clusterLevel);
+    }
+
     /** Records the release of {@code nodeId}, one of {@code nodeIds}, or throws if it cannot run at the cluster's level. */
     FeatureLevels withNode(int nodeId, FeatureRange supported, Set<Integer> nodeIds) {
         int level = clusterLevel == 0 ? supported.lowestLevel() : clusterLevel;

@@ -6,6 +6,7 @@ import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
 import java.io.IOException;
@@ -126,7 +127,25 @@ public final class Balancer implements MessageReceiver {
                     && localReport.leaseHolderIds().contains(nodeId);
         });
         // A node that is cut off would otherwise remove all the others. It moves only sources whose quorum it reaches.
-        storePlan(catalog, changes, 2 * reports.size() > catalog.nodes().size() ? removableNodeIds : Set.of());
+        if (!reachesMajority(catalog, reports.keySet())) {
+            removableNodeIds.retainAll(catalog.nodes().values().stream()
+                    .filter(NodeDefinition::wasDrainedByOperator)
+                    .map(NodeDefinition::id)
+                    .toList());
+        }
+        storePlan(catalog, changes, removableNodeIds);
+        // The last node of an earlier release can leave the cluster instead of being upgraded.
+        if (catalog.features().canRaiseLevel(catalog.nodes().keySet())) {
+            catalogs.update(editor -> editor.registerFeatures(localNodeId, FeatureRange.SUPPORTED));
+        }
+    }
+
+    /** A drained or gateway-only node may be stopped at any time, so it counts only while it reports. */
+    private static boolean reachesMajority(Catalog catalog, Set<Integer> reportingNodeIds) {
+        return reportingNodeIds.size()
+                > catalog.nodes().values().stream()
+                        .filter(node -> !node.draining() && !reportingNodeIds.contains(node.id()))
+                        .count();
     }
 
     private void storePlan(Catalog catalog, List<SourceDefinition> changes, Set<Integer> expiredNodeIds) {

@@ -70,7 +70,14 @@ public record Administration(
         };
     }
 
-    private Outcome setDraining(int nodeId, boolean isDraining) {
+    private Outcome setDraining(int nodeId, boolean isDraining) throws IOException {
+        // A gateway-only node is always draining, so only its removal can tell the balancer that the operator has given
+        // it up.
+        NodeDefinition known = catalogs.getCatalog().nodes().get(nodeId);
+        boolean isSilentGateway = isDraining
+                && known != null
+                && known.gatewayOnly()
+                && !recovery.members().describeLogs().containsKey(nodeId);
         Catalog updated = catalogs.update(editor -> {
             NodeDefinition node = editor.getCatalog().nodes().get(nodeId);
             if (node == null) {
@@ -79,6 +86,13 @@ public record Administration(
                     return;
                 }
                 throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "node %d does not exist".formatted(nodeId));
+            }
+            if (isSilentGateway
+                    && node.gatewayOnly()
+                    && editor.getCatalog().sources().values().stream()
+                            .noneMatch(source -> source.placement().logNodeIds().contains(nodeId))) {
+                editor.removeNode(nodeId);
+                return;
             }
             editor.putNode(node.withDraining(isDraining));
             if (isDraining) {

@@ -1,0 +1,64 @@
+package io.livemirror.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.objectstore.MemoryObjectStore;
+import io.livemirror.protocol.transport.FeatureRange;
+import io.livemirror.protocol.transport.Transport;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes 1 to 3 hold the only source and report. Nodes 4 to 6 ran release 0.3.0 and are silent. */
+class NodeRemovalTest {
+    private static final LoadReport EMPTY_REPORT = new LoadReport(List.of(), List.of());
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainedOrGatewayOnlyHalfLeavesTheCatalogAndTheFeatureLevelRises(boolean isGatewayOnly) throws IOException {
+        Catalog catalog = runBalancer(true, isGatewayOnly);
+
+        assertThat(catalog.nodes()).containsOnlyKeys(1, 2, 3);
+        assertThat(catalog.features().hasLevel2()).isTrue();
+    }
+
+    @Test
+    void partitionedHalfStaysInTheCatalog() throws IOException {
+        Catalog catalog = runBalancer(false, false);
+
+        assertThat(catalog.nodes()).hasSize(6);
+        assertThat(catalog.features().hasLevel2()).isFalse();
+    }
+
+    private static Catalog runBalancer(boolean isDraining, boolean isGatewayOnly) throws IOException {
+        CatalogService catalogs = new CatalogService(new MemoryObjectStore());
+        catalogs.update(editor -> {
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                editor.putNode(new NodeDefinition(nodeId, "localhost", 0, 0, 0, 0, "", false));
+            }
+            editor.createSource("shard", false, null);
+            for (int nodeId = 4; nodeId <= 6; nodeId++) {
+                editor.putNode(new NodeDefinition(nodeId, "localhost", 0, 0, 0, 0, "", isDraining, isGatewayOnly));
+                editor.registerFeatures(nodeId, new FeatureRange(1, 1));
+                editor.registerFeatures(nodeId - 3, FeatureRange.SUPPORTED);
+            }
+        });
+        Transport silentTransport = (Transport) Proxy.newProxyInstance(
+                Transport.class.getClassLoader(),
+                new Class<?>[] {Transport.class},
+                (_, method, _) -> method.getName().equals("getLocalNodeId") ? 1 : null);
+        Balancer balancer = new Balancer(catalogs, silentTransport, () -> EMPTY_REPORT, Runnable::run);
+        for (int round = 0; round <= NodeMonitor.LOST_ROUND_COUNT; round++) {
+            balancer.onMessage(2, EMPTY_REPORT.encode());
+            balancer.onMessage(3, EMPTY_REPORT.encode());
+            balancer.scheduleRound();
+        }
+        return catalogs.getCatalog();
+    }
+}
