@@ -1,6 +1,7 @@
 package io.livemirror.cluster.placement;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
@@ -134,9 +135,16 @@ public final class Balancer implements MessageReceiver {
                     .toList());
         }
         storePlan(catalog, changes, removableNodeIds);
-        // The last node of an earlier release can leave the cluster instead of being upgraded.
         if (catalog.features().canRaiseLevel(catalog.nodes().keySet())) {
-            catalogs.update(editor -> editor.registerFeatures(localNodeId, FeatureRange.SUPPORTED));
+            catalogs.update(this::raiseFeatureLevel);
+        }
+    }
+
+    /** The last node of an earlier release can leave the cluster instead of being upgraded, here or through {@code admin}. */
+    private void raiseFeatureLevel(CatalogEditor editor) {
+        Catalog catalog = editor.getCatalog();
+        if (catalog.features().canRaiseLevel(catalog.nodes().keySet())) {
+            editor.registerFeatures(transport.getLocalNodeId(), FeatureRange.SUPPORTED);
         }
     }
 
@@ -166,6 +174,7 @@ public final class Balancer implements MessageReceiver {
                 unusedNodeIds.forEach(
                         nodeId -> LOGGER.info("Removing node {}, which is silent and holds no replica", nodeId));
                 unusedNodeIds.forEach(editor::removeNode);
+                raiseFeatureLevel(editor);
             }
         });
     }

@@ -54,7 +54,7 @@ class NodeRemovalTest {
                 new Class<?>[] {Transport.class},
                 (_, method, _) -> method.getName().equals("getLocalNodeId") ? 1 : null);
         Balancer balancer = new Balancer(catalogs, silentTransport, () -> EMPTY_REPORT, Runnable::run);
-        for (int round = 0; round <= NodeMonitor.LOST_ROUND_COUNT; round++) {
+        for (int round = 0; round < NodeMonitor.LOST_ROUND_COUNT; round++) {
             balancer.onMessage(2, EMPTY_REPORT.encode());
             balancer.onMessage(3, EMPTY_REPORT.encode());
             balancer.scheduleRound();
