@@ -9,6 +9,7 @@ import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.connector.ConnectorHost;
 import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.UrlCipher;
+import io.livemirror.cluster.identity.LateArrival;
 import io.livemirror.cluster.identity.NodeIdentity;
 import io.livemirror.cluster.identity.NodeRegistration;
 import io.livemirror.cluster.placement.Balancer;
@@ -123,6 +124,7 @@ final class Node {
         DataDirectory directory = addService(new DataDirectory(config.dataDirectory()));
         ObjectStore objectStore = openObjectStore(directory);
         ConfiguredStoreLocation location = new ConfiguredStoreLocation(config);
+        LateArrival.mergeCatalog(objectStore, directory.getCatalogFile(), location);
         CatalogService catalogs = NodeRegistration.openCatalog(
                 objectStore, directory.getCatalogFile(), config.node().id(), location);
         NodeRegistration registration = addService(new NodeRegistration(
