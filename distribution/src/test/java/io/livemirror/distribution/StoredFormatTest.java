@@ -21,9 +21,19 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void releasedDirectoryKeepsItsRowsAndAcceptsChanges(String version) throws Exception {
         try (TestCluster cluster = new TestCluster(extractArchive(version), 1, "1g")) {
+            if (version.equals("0.3.0")) {
+                // This release recorded inode numbers, so its extracted directory is a copy, whose log needs the
+                // operator's consent.
+                Commands.runLivemirror(
+                                "admin",
+                                "recover",
+                                "--server",
+                                "127.0.0.1:" + cluster.getNode(1).httpPort())
+                        .requireSuccess();
+            }
             waitUntil(
                     () -> assertThat(cluster.queryRows("SELECT id FROM stuck")).containsExactly("7"));
             assertThat(cluster.queryRows("SELECT * FROM parcel ORDER BY id")).isEqualTo(listExpectedParcels());
@@ -47,7 +57,46 @@ class StoredFormatTest {
                     .containsExactly("SELECT|parcel");
 
             assertChangesFindStoredKeys(cluster);
+            if (version.equals("0.3.0")) {
+                assertKeysAreComparedByValue(cluster, 5);
+                assertBackupRestores(cluster.getDirectory());
+            }
         }
+    }
+
+    private static void assertBackupRestores(Path directory) throws Exception {
+        Commands.runLivemirror("restore", "--from", directory + "/backups", "--to", directory + "/restored/objects")
+                .requireSuccess();
+        try (TestCluster restored = new TestCluster(directory.resolve("restored"), 1, "1g")) {
+            waitUntil(() ->
+                    assertThat(restored.queryRows("SELECT count(*) FROM scan")).containsExactly("24000"));
+            assertThat(restored.queryRows("SELECT * FROM parcel ORDER BY id"))
+                    .isEqualTo(listExpectedParcels().stream()
+                            .map(row -> row.startsWith("7|") ? "7|s1|P7|7.250|5" : row)
+                            .toList());
+            assertThat(restored.queryRows("TABLE stuck")).isEmpty();
+            assertKeysAreComparedByValue(restored, 3);
+        }
+    }
+
+    /** Release 0.3.0 compared citext and array keys as text. */
+    private static void assertKeysAreComparedByValue(TestCluster cluster, int sequence) throws Exception {
+        cluster.ingest(
+                        "active",
+                        formatTransaction(
+                                sequence,
+                                sequence * 1_000_000L,
+                                "{'op':'delete','table':'account','key':{'name':'NAME1'}}",
+                                "{'op':'delete','table':'route','key':{'stops':'{1.00}'}}"))
+                .requireSuccess();
+        waitUntil(() -> assertThat(cluster.queryRows("TABLE account"))
+                .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(2, 1000)
+                        .mapToObj(id -> "Name" + id)
+                        .toList()));
+        assertThat(cluster.queryRows("TABLE route"))
+                .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(2, 1000)
+                        .mapToObj(id -> "{" + id + ".0}")
+                        .toList());
     }
 
     /** A changed key code or hash function would make these changes miss their rows in the index runs. */
