@@ -12,6 +12,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -196,9 +197,19 @@ public final class NodeRegistration implements AutoCloseable {
         StoreLocation.Mount mount = identity.storeLocation().findMount();
         StoreLocation.Mount previous =
                 probe.findMount(nodeId, catalog.identity().incarnationId());
-        return mount != null
-                        && previous != null
-                        && !mount.path().equals(previous.path())
+        if (mount == null || previous == null) {
+            return null;
+        }
+        // With another disk, this could be a second machine's mount of the original's shared store.
+        NodeDefinition registered = catalog.nodes().get(nodeId);
+        if (!mount.device().equals(previous.device())
+                && registered != null
+                && !hasAddress(registered)
+                && hasRegisteredDisk(catalog)) {
+            return "node %d had it on another device, at %s:%d"
+                    .formatted(nodeId, registered.host(), registered.sqlPort());
+        }
+        return !mount.path().equals(previous.path())
                         && (!mount.device().equals(previous.device()) || isOtherStore(previous.path(), mount.path()))
                 ? "it was at %s on another device".formatted(previous.path())
                 : null;
@@ -276,8 +287,11 @@ public final class NodeRegistration implements AutoCloseable {
                         Stream.of(dataNodeIds),
                         catalog.sources().values().stream()
                                 .map(source -> source.placement().logNodeIds()))
-                .anyMatch(memberIds ->
-                        2 * memberIds.stream().filter(nodeIds::contains).count() > memberIds.size());
+                .anyMatch(memberIds -> isMajority(nodeIds, memberIds));
+    }
+
+    private static boolean isMajority(Set<Integer> nodeIds, List<Integer> memberIds) {
+        return 2 * memberIds.stream().filter(nodeIds::contains).count() > memberIds.size();
     }
 
     private void checkNodeIdIsFree() throws IOException {
@@ -300,6 +314,42 @@ public final class NodeRegistration implements AutoCloseable {
                                     registered.sqlPort(),
                                     isAnswering ? "" : ", although it may be paused; stop it to replace it"));
         }
+        if (!hasAddress(registered) && isUnreachable(registered) && mayHaveOnlyCopy(catalog)) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_IN_USE,
+                    ("object_store belongs to a cluster whose node %d at %s:%d is unreachable, but may only be frozen and have the only copy of saved"
+                                    + " transactions. If it is lost for good, choose another node_id, and run `livemirror admin recover --lost-nodes %d`."
+                                    + " A second cluster needs its own object_store")
+                            .formatted(nodeId, registered.host(), registered.sqlPort(), nodeId));
+        }
+    }
+
+    /** Only a refused connection shows that a machine runs without its node. */
+    private static boolean isUnreachable(NodeDefinition node) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(node.host(), node.peerPort()), CONNECT_TIMEOUT_MILLIS);
+            return false;
+        } catch (ConnectException _) {
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    /** Returns whether this id's holder and the other silent members of one of its sources can have saved anything alone. */
+    private boolean mayHaveOnlyCopy(Catalog catalog) throws IOException {
+        List<List<Integer>> memberLists = catalog.sources().values().stream()
+                .map(source -> source.placement().logNodeIds())
+                .filter(memberIds -> memberIds.contains(nodeId))
+                .toList();
+        Set<Integer> silentNodeIds = new TreeSet<>();
+        for (int memberId :
+                memberLists.stream().flatMap(List::stream).distinct().toList()) {
+            if (memberId == nodeId || !probe.isAnyNodeRunning(List.of(memberId), probeTimeout)) {
+                silentNodeIds.add(memberId);
+            }
+        }
+        return memberLists.stream().anyMatch(memberIds -> isMajority(silentNodeIds, memberIds));
     }
 
     /**

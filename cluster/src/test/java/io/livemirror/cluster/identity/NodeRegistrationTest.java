@@ -13,6 +13,8 @@ import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
@@ -147,6 +149,54 @@ class NodeRegistrationTest {
             CatalogService replacement = startNode(store, ORIGINAL, node, "empty");
 
             assertThat(replacement.getCatalog().identity().disks().get(1).id()).isEqualTo("empty");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, disk, false", "2, empty, false", "2, disk, true"})
+    void diskOnAnotherDeviceAndAddressIsAClone(String device, String diskId, boolean isExpectedCopy)
+            throws IOException {
+        startNode(store, ORIGINAL, createNode(1), "disk");
+        TestLocation location = new TestLocation("original", new StoreLocation.Mount(device, MOUNT.path()), false);
+
+        assertThat(isCopy(startNode(store, location, createNode(1, 1), diskId))).isEqualTo(isExpectedCopy);
+    }
+
+    @Test
+    void storeWithAReusedDeviceNumberIsACloneIfTheOriginalStillExists() throws IOException {
+        for (String name : new String[] {"original", "clone"}) {
+            Path path = Files.createDirectories(directory.resolve(name).resolve("owner"))
+                    .getParent();
+            TestLocation location = new TestLocation("original", new StoreLocation.Mount("1", path.toString()), false);
+
+            assertThat(isCopy(startNode(store, location, createNode(1), "disk")))
+                    .isEqualTo(name.equals("clone"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idOfAnUnreachableMachineIsFreeOnlyIfItHasNoOnlyCopy(boolean hasSource) throws IOException {
+        try (ServerSocket frozenNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CatalogService original = startNode(store, ORIGINAL, createNode(1, frozenNode.getLocalPort()), "disk");
+            // A full accept queue drops connection attempts.
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 100; index++) {
+                            try (Socket socket = new Socket()) {
+                                socket.connect(frozenNode.getLocalSocketAddress(), 500);
+                            }
+                        }
+                    })
+                    .isInstanceOf(SocketTimeoutException.class);
+
+            if (hasSource) {
+                original.update(editor -> editor.createSource("shard", false, null));
+                assertThatThrownBy(() -> startNode(store, ORIGINAL, createNode(1), "empty"))
+                        .hasMessageContaining("--lost-nodes 1");
+            } else {
+                startNode(store, ORIGINAL, createNode(1), "empty");
+            }
+            assertThat(original.refresh().identity().disks().get(1).id()).isEqualTo(hasSource ? "disk" : "empty");
         }
     }
 
