@@ -18,3 +18,12 @@ not wait, since it cannot be told from the first node of a drill.
 **Test.** `NodeRegistrationTest.staleNodeOnACopyWaitsForTheNewerCatalog`.
 
 **Cost.** After a put-back, no node accepts SQL until a majority has started.
+
+## A node that starts after the majority
+
+A test of that fix let one node write a version alone and start last (`tools/repro/operator/put_back_store_locks_out_the_last_stopped_node.py`).
+If the new incarnation has changed no definition since the fork, the late node now stores its own as the next version, which equals running its DDL
+then (`CatalogMerge`). It does so only if the disks and an address show a put-back and not a drill. Discarding its version would lose confirmed DDL.
+
+It is still refused after DDL or `admin recover` on the copy, because both sides may have used the same ids, and if the copy has kept its incarnation.
+**Test.** `LateArrivalTest`. **Cost.** One more read of the catalog at each start.

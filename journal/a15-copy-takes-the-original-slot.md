@@ -11,7 +11,10 @@
 created after its last modification. Each node also records the device and the path of a directory store. A move changes only
 the path and a reboot at most the device, so a change of both counts as a clone.
 
-A clone on another machine that has the same path remains undetected, as does a 0.2.0 store that was copied without its file
+A node that has its registered disk, but another address and device, is a clone too (`tools/repro/operator/same_path_clone_takes_the_original_slot.py`,
+`NodeRegistrationTest.diskOnAnotherDeviceAndAddressIsAClone`). A disk that moves to another machine looks the same, which costs a reload.
+
+A clone that has the same path and also the same address or device number remains undetected, as does a 0.2.0 store that was copied without its file
 times and runs at the same address.
 
 **Rejected.** The machine's id, its host name or the device alone change whenever a container is rescheduled, and each false

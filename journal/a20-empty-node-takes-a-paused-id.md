@@ -9,7 +9,9 @@ it resumed.
 
 **Fix.** Before it takes over an id, a node connects to the registered peer port. The kernel accepts that for a paused
 process, and for one that has lost the store, and the new node then refuses to start. A machine that is frozen or cut off as
-a whole still looks dead.
+a whole drops the connection attempt, like a dead one (`tools/repro/operator/empty_node_takes_the_id_of_a_frozen_machine.py`). Its id is refused if
+the silent members of one of its sources are a majority, and so may have the only copy of a transaction
+(`NodeRegistrationTest.idOfAnUnreachableMachineIsFreeOnlyIfItHasNoOnlyCopy`). Such a replacement needs a new id. Otherwise the takeover loses nothing.
 
 **Rejected.** Refusing whenever the old address is unreachable would forbid replacing a dead machine under its id.
 

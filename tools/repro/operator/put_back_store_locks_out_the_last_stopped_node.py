@@ -2,11 +2,12 @@
 """After a copy of the object store is put back, every node must start, whatever the order in which they stopped and start.
 
 Node 3 stops last, after one more DDL statement, and starts after nodes 1 and 2 accept SQL.
---control starts all at once.
+--control starts all at once. --ddl-on-copy runs a statement on the copy before node 3 starts.
 """
 
 import shutil
 import signal
+import sys
 
 from procedures import IS_CONTROL
 
@@ -28,6 +29,8 @@ def main() -> tuple[bool, str]:
         cluster.start_nodes(1, 2)
         if not IS_CONTROL:
             cluster.wait_for_sql(1, 2)
+            if "--ddl-on-copy" in sys.argv:
+                cluster.execute_sql(1, "CREATE ROLE other")
         cluster.start_nodes(3)
         has_passed = poll_until(lambda: cluster.execute_sql(3, "SELECT 1"), 30)
         return has_passed, f"status={cluster.processes[3].poll()} {(cluster.directory / 'node-3.log').read_text().splitlines()[-1]}"

@@ -2,6 +2,7 @@
 """A block-level clone that is mounted at the original's path, as on another machine, follows the original's replication slot.
 
 The original cannot continue afterwards. --control mounts the clone at another path, which is recognized.
+--same-address also gives the clone the original's ports.
 It needs root, and mounts two ext4 images in a private mount namespace.
 """
 
@@ -52,6 +53,8 @@ def main() -> tuple[bool, str]:
         run_program("cp", "--sparse=always", directory / "original.img", directory / "clone.img")
         run_program("mount", "-o", "loop", directory / "original.img", original.directory)
 
+        if "--same-address" in sys.argv:
+            clone.base_port = original.base_port
         if not IS_CONTROL:
             clone.directory, clone.object_directory = original.directory, original.object_directory
         with ExitStack() as clone_cleanup:
