@@ -21,6 +21,9 @@ pushdown computes their keys for rows that a later filter removes. Errors as col
 **Left.** In an outer join's `ON`, a subquery joins one input. A volatile condition does not guard it there, nor does one on the other input through
 `AND` or `OR`, or in a `FULL JOIN` (`tools/repro/sql/outer_join_guard_is_ignored.py`).
 
+About 35,000 comparisons with `-Dqueries.seed=101` gave no different rows, and 3 errors that PostgreSQL does not raise (generator seeds 3132000260,
+3134003073 and 3737004716). Each has nested subqueries, correlated by `t.x + 1 = l.k + 1`, under a `CASE` that reads both inputs of a `LEFT JOIN`. They are not fixed.
+
 **Test.** `QueryStructureTest`, with `-Dqueries.evaluationCount`.
 
 **Cost.** A correlated or guarded subquery that can fail, which includes integer arithmetic, reads its outer rows again. They are materialized on the
