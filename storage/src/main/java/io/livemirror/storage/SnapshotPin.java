@@ -34,6 +34,14 @@ public interface SnapshotPin extends AutoCloseable {
     @Nullable
     TableHistory findHistory(int tableId);
 
+    /**
+     * For a pin of a {@linkplain StorageEngine#pinCheckpoint checkpoint}, pins another of its snapshots, which shares this one's
+     * memory. Returns null if the checkpoint does not hold {@code timestamp}.
+     */
+    default @Nullable SnapshotPin pinSameCheckpoint(long timestamp) {
+        return null;
+    }
+
     /** Returns the bytes of replaced files and write buffers that this pin keeps. */
     long getRetainedBytes();
 

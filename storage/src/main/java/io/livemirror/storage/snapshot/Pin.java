@@ -36,11 +36,19 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final SnapshotRegistry registry;
     private final long timestamp;
+    /** The registered pin that keeps the files open, if this one is not registered itself. */
+    private final @Nullable Pin parent;
+
     private volatile @Nullable SourceVersion version;
 
     Pin(SnapshotRegistry registry, long timestamp) {
+        this(registry, timestamp, null);
+    }
+
+    private Pin(SnapshotRegistry registry, long timestamp, @Nullable Pin parent) {
         this.registry = registry;
         this.timestamp = timestamp;
+        this.parent = parent;
     }
 
     void setVersion(SourceVersion pinnedVersion) {
@@ -94,6 +102,17 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
                         Math.min(timestamp, registry.getHorizon()),
                         table,
                         () -> registry.findCurrentTable(tableId));
+    }
+
+    @Override
+    public @Nullable SnapshotPin pinSameCheckpoint(long otherTimestamp) {
+        Pin registered = Objects.requireNonNullElse(parent, this);
+        if (!registry.hasFinalSnapshot(getVersionNumber(), otherTimestamp) || !registered.tryAddReference()) {
+            return null;
+        }
+        Pin pin = new Pin(registry, otherTimestamp, registered);
+        pin.version = version;
+        return pin;
     }
 
     <T> T readFiles(Supplier<T> reader) {
@@ -190,6 +209,10 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
 
     @Override
     protected void freeResources() {
-        registry.removePin(this);
+        if (parent == null) {
+            registry.removePin(this);
+        } else {
+            parent.releaseReference();
+        }
     }
 }

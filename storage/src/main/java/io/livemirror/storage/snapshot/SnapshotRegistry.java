@@ -126,6 +126,11 @@ public final class SnapshotRegistry {
         return pin;
     }
 
+    /** Returns whether the store has closed at {@code versionNumber}, and so never collects the history of {@code timestamp}. */
+    boolean hasFinalSnapshot(long versionNumber, long timestamp) {
+        return isClosed && version.number == versionNumber && horizon <= timestamp && timestamp <= watermark;
+    }
+
     /** Pins the horizon for a background job. For the replay thread. */
     public Pin pinHorizon() {
         return Objects.requireNonNull(pinSnapshot(horizon));

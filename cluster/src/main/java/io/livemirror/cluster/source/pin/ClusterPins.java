@@ -458,8 +458,9 @@ public final class ClusterPins implements MessageReceiver {
         if (replica == null) {
             return PinResult.Refusal.UNAVAILABLE;
         }
-        if (hold != null && hold.pin != null) {
-            return hold.pin.addReader();
+        PinResult pinned = hold == null ? null : replica.tryAddReader(hold, timestampMicros, clock.getMicros());
+        if (pinned != null) {
+            return pinned;
         }
         if (hold == null || !hold.isDurable) {
             if (revokedTimestamps.contains(timestampMicros)) {
@@ -468,7 +469,9 @@ public final class ClusterPins implements MessageReceiver {
             return unheardPeerIds.isEmpty() ? PinResult.Refusal.DISCARDED : PinResult.Refusal.UNAVAILABLE;
         }
         PinResult.Refusal refusal = hold.refusal;
-        if (refusal == null || refusal == PinResult.Refusal.UNAVAILABLE) {
+        if (!replica.isRestoring && (refusal == null || refusal == PinResult.Refusal.UNAVAILABLE)) {
+            replica.evictIdleCheckpoints(clock.getMicros());
+            replica.isRestoring = true;
             hold.refusal = PinResult.Refusal.RESTORING;
             restoreExecutor.execute(() -> openCheckpoint(sourceId, timestampMicros, replica, hold));
         }
@@ -480,7 +483,7 @@ public final class ClusterPins implements MessageReceiver {
         PinResult.Refusal refusal = PinResult.Refusal.DISCARDED;
         try {
             pin = storage.pinCheckpoint(sourceId, timestampMicros);
-        } catch (IOException | LivemirrorException e) {
+        } catch (IOException | LivemirrorException | OutOfMemoryError e) {
             LOGGER.warn(
                     "Cannot open a checkpoint of sourceId={} at timestamp={}: {}",
                     sourceId,
@@ -489,10 +492,11 @@ public final class ClusterPins implements MessageReceiver {
             refusal = PinResult.Refusal.UNAVAILABLE;
         }
         synchronized (this) {
+            replica.isRestoring = false;
             if (pin == null) {
                 hold.refusal = refusal;
             } else if (hold.equals(replica.holds.get(timestampMicros))) {
-                hold.pin = new ReplicaPins.SharedPin(pin);
+                replica.addRestoredPin(hold, pin, clock.getMicros());
             } else {
                 pin.close();
             }

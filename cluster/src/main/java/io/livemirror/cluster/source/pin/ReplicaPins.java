@@ -3,22 +3,39 @@ package io.livemirror.cluster.source.pin;
 import io.livemirror.storage.LeasedRange;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The leased snapshots of one source's store. {@link ClusterPins}'s lock guards it. */
 final class ReplicaPins {
+    private static final int MAX_IDLE_CHECKPOINT_COUNT = 2;
+    /** A query retries until all its sources are restored at once, and must not lose one between two attempts. */
+    private static final long MIN_IDLE_MICROS = TimeUnit.SECONDS.toMicros(1);
+
     final SourceStore store;
     final NavigableMap<Long, Hold> holds = new TreeMap<>();
+    /** One checkpoint is restored at a time, because it may hold the other requested snapshots too. */
+    boolean isRestoring;
 
     private final NavigableSet<Long> unpinnedTimestamps = new TreeSet<>();
     private final NavigableSet<Long> durableTimestamps = new TreeSet<>();
+    /** The least recently read comes first. */
+    private final SequencedSet<RestoredCheckpoint> checkpoints = new LinkedHashSet<>();
+
+    /** The holds whose pins share the memory of one restored checkpoint. */
+    private static final class RestoredCheckpoint {
+        final SequencedSet<Hold> holds = new LinkedHashSet<>();
+        long readMicros;
+    }
 
     /** One leased timestamp. */
     static final class Hold {
@@ -29,6 +46,8 @@ final class ReplicaPins {
         SharedPin pin;
         /** The state of opening a checkpoint, or null if that has not been tried. */
         PinResult.@Nullable Refusal refusal;
+
+        private @Nullable RestoredCheckpoint checkpoint;
 
         Hold(long createdMicros) {
             this.createdMicros = createdMicros;
@@ -66,8 +85,8 @@ final class ReplicaPins {
         if (leases.isEmpty()) {
             unpinnedTimestamps.remove(timestampMicros);
             Hold hold = holds.remove(timestampMicros);
-            if (hold != null && hold.pin != null) {
-                hold.pin.release();
+            if (hold != null) {
+                releasePin(hold);
             }
             return;
         }
@@ -78,6 +97,65 @@ final class ReplicaPins {
         }
         if (hold.pin == null) {
             unpinnedTimestamps.add(timestampMicros);
+        }
+    }
+
+    /** Adds a reader to the hold's pin, or to a new one in a restored checkpoint. Returns null if that needs a restore. */
+    @Nullable
+    PinResult tryAddReader(Hold hold, long timestampMicros, long nowMicros) {
+        for (var iterator = checkpoints.iterator(); hold.pin == null && hold.isDurable && iterator.hasNext(); ) {
+            RestoredCheckpoint checkpoint = iterator.next();
+            SnapshotPin pin =
+                    Objects.requireNonNull(checkpoint.holds.getFirst().pin).pin.pinSameCheckpoint(timestampMicros);
+            if (pin != null) {
+                attachPin(hold, pin, checkpoint);
+            }
+        }
+        recordRead(hold, nowMicros);
+        return hold.pin == null ? null : hold.pin.addReader();
+    }
+
+    void addRestoredPin(Hold hold, SnapshotPin pin, long nowMicros) {
+        attachPin(hold, pin, new RestoredCheckpoint());
+        recordRead(hold, nowMicros);
+    }
+
+    /** Frees the memory of the least recently read checkpoints. Durable leases keep them in the object store. */
+    void evictIdleCheckpoints(long nowMicros) {
+        checkpoints.stream()
+                .filter(checkpoint -> nowMicros - checkpoint.readMicros >= MIN_IDLE_MICROS
+                        && checkpoint.holds.stream().allMatch(hold -> hold.isDurable))
+                .limit(Math.max(0, checkpoints.size() - MAX_IDLE_CHECKPOINT_COUNT))
+                .flatMap(checkpoint -> checkpoint.holds.stream())
+                .toList()
+                .forEach(this::releasePin);
+    }
+
+    private static void attachPin(Hold hold, SnapshotPin pin, RestoredCheckpoint checkpoint) {
+        hold.pin = new SharedPin(pin);
+        hold.refusal = null;
+        hold.checkpoint = checkpoint;
+        checkpoint.holds.add(hold);
+    }
+
+    private void recordRead(Hold hold, long nowMicros) {
+        if (hold.checkpoint != null) {
+            hold.checkpoint.readMicros = nowMicros;
+            checkpoints.addLast(hold.checkpoint);
+        }
+    }
+
+    private void releasePin(Hold hold) {
+        if (hold.checkpoint != null) {
+            hold.checkpoint.holds.remove(hold);
+            if (hold.checkpoint.holds.isEmpty()) {
+                checkpoints.remove(hold.checkpoint);
+            }
+            hold.checkpoint = null;
+        }
+        if (hold.pin != null) {
+            hold.pin.release();
+            hold.pin = null;
         }
     }
 
