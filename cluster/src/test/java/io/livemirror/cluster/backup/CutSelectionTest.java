@@ -79,6 +79,16 @@ class CutSelectionTest {
         assertThat(listSequences()).containsOnly(2L);
     }
 
+    @ParameterizedTest
+    @MethodSource("listDestructiveEdits")
+    void earlierDdlNeedsNoCheckpointOfASourceThatHasSavedNothingSince(Consumer<CatalogEditor> edit) throws IOException {
+        catalogs.update(edit);
+        beginBackup();
+
+        assertThat(pollCut()).isNull();
+        assertThat(listSequences()).containsOnly(1L);
+    }
+
     @Test
     void newTableDelaysNothing() throws IOException {
         var _ = pollCut();
