@@ -164,17 +164,18 @@ final class CutSelection {
             return false;
         }
         boolean isEmpty = report.savedSequence() == 0 && report.savedWatermarkMicros() == SourceWatermark.NO_WATERMARK;
-        // An open transaction prevents another checkpoint. The restored source applies the earlier DDL, as after a crash.
+        // An open transaction prevents another checkpoint. The restored source applies the earlier DDL, as after a
+        // crash.
         boolean hasAllTransactions = cut.progress().sequence() >= report.savedSequence();
         return isEmpty
                 || (cut.catalogVersion() >= requiredCatalogVersion
                         && cut.tableVersions().entrySet().stream().allMatch(entry -> {
                             TableDefinition table = catalog.tables().get(entry.getKey());
                             if (table == null) {
-return hasAllTransactions && entry.getKey() < catalog.nextId();
-}
-int version = table.schema().version();
-return version == entry.getValue() || (hasAllTransactions && version > entry.getValue());
+                                return hasAllTransactions && entry.getKey() < catalog.nextId();
+                            }
+                            int version = table.schema().version();
+                            return version == entry.getValue() || (hasAllTransactions && version > entry.getValue());
                         }));
     }
 

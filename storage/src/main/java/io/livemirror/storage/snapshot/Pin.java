@@ -175,7 +175,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     public @Nullable TableVersion findTable(int tableId) {
         SourceVersion pinned = Objects.requireNonNull(version);
         TableVersion table = registry.findTable(pinned, tableId);
-        if (table == null && pinned.droppedTableIds.contains(tableId)) {
+        if (table == null && registry.isDropped(pinned, tableId)) {
             throw new LivemirrorException(
                     SqlState.SERIALIZATION_FAILURE, "the table with id %d has been dropped".formatted(tableId));
         }

@@ -1,7 +1,7 @@
 package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.SourceStore;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -20,6 +20,9 @@ public final class SnapshotRegistry {
     private final Map<Integer, TableCorruption> corruptionsByTableId = new ConcurrentHashMap<>();
     private final Map<Integer, String> pastCorruptionsByTableId = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> slotsByTableId = new ConcurrentHashMap<>();
+    /** The number of the first version without each dropped table. */
+    private final Map<Integer, Long> dropVersionsByTableId = new ConcurrentHashMap<>();
+
     private volatile SourceVersion version = SourceVersion.INITIAL;
     private volatile long watermark = SourceStore.NO_TIMESTAMP;
     private volatile long horizon = SourceStore.NO_TIMESTAMP;
@@ -75,25 +78,33 @@ public final class SnapshotRegistry {
     }
 
     public Set<Integer> getDroppedTableIds() {
-        return version.droppedTableIds;
+        return Collections.unmodifiableSet(dropVersionsByTableId.keySet());
+    }
+
+    boolean isDropped(SourceVersion pinned, int tableId) {
+        return dropVersionsByTableId.getOrDefault(tableId, Long.MAX_VALUE) <= pinned.number;
     }
 
     /** Publishes a new version of a table and returns the number of the source version that has it. */
     public long publishTable(int tableId, TableVersion table) {
-        return publishSlot(tableId, table, version.droppedTableIds);
+        return publishSlot(tableId, table);
     }
 
     /** Publishes the removal of a table and returns the number of the first source version without it. */
     public long publishDrop(int tableId) {
-        Set<Integer> droppedTableIds = new HashSet<>(version.droppedTableIds);
-        droppedTableIds.add(tableId);
-        return publishSlot(tableId, null, droppedTableIds);
+        dropVersionsByTableId.putIfAbsent(tableId, version.number + 1);
+        if (slotsByTableId.containsKey(tableId)) {
+            return publishSlot(tableId, null);
+        }
+        SourceVersion next = version.createSuccessor();
+        version = next;
+        return next.number;
     }
 
-    private long publishSlot(int tableId, @Nullable TableVersion table, Set<Integer> droppedTableIds) {
+    private long publishSlot(int tableId, @Nullable TableVersion table) {
         int nextSlot = slotsByTableId.size();
         int slot = slotsByTableId.computeIfAbsent(tableId, _ -> nextSlot);
-        SourceVersion next = version.createSuccessor(slot, table, droppedTableIds);
+        SourceVersion next = version.createSuccessor(slot, table);
         version = next;
         return next.number;
     }

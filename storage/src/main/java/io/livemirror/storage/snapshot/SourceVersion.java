@@ -1,25 +1,22 @@
 package io.livemirror.storage.snapshot;
 
 import java.util.Arrays;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of all tables of a source at one moment, by slot number. Immutable; a successor copies one page of slots. */
 final class SourceVersion {
-    static final SourceVersion INITIAL = new SourceVersion(0, new TableVersion[0][], Set.of());
+    static final SourceVersion INITIAL = new SourceVersion(0, new TableVersion[0][]);
 
     private static final int PAGE_SIZE = 64;
 
     /** Higher in each successor. */
     final long number;
 
-    final Set<Integer> droppedTableIds;
     private final @Nullable TableVersion[][] pages;
 
-    private SourceVersion(long number, @Nullable TableVersion[][] pages, Set<Integer> droppedTableIds) {
+    private SourceVersion(long number, @Nullable TableVersion[][] pages) {
         this.number = number;
         this.pages = pages;
-        this.droppedTableIds = droppedTableIds;
     }
 
     @Nullable
@@ -28,7 +25,7 @@ final class SourceVersion {
     }
 
     /** Slots are first used in ascending order. */
-    SourceVersion createSuccessor(int slot, @Nullable TableVersion table, Set<Integer> newDroppedTableIds) {
+    SourceVersion createSuccessor(int slot, @Nullable TableVersion table) {
         int pageIndex = slot / PAGE_SIZE;
         @Nullable TableVersion[] page = new TableVersion[PAGE_SIZE];
         if (pageIndex < pages.length) {
@@ -37,6 +34,11 @@ final class SourceVersion {
         page[slot % PAGE_SIZE] = table;
         @Nullable TableVersion[][] newPages = Arrays.copyOf(pages, Math.max(pages.length, pageIndex + 1));
         newPages[pageIndex] = page;
-        return new SourceVersion(number + 1, newPages, newDroppedTableIds);
+        return new SourceVersion(number + 1, newPages);
+    }
+
+    /** Returns a successor with the same tables. */
+    SourceVersion createSuccessor() {
+        return new SourceVersion(number + 1, pages);
     }
 }

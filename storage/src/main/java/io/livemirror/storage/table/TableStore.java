@@ -386,7 +386,7 @@ public final class TableStore {
                 previous.groups(),
                 runs.toArray(IndexRun[]::new),
                 coveredEndRowId,
-                List.copyOf(epochs),
+                EpochList.copyEpochs(epochs),
                 timeline,
                 changes,
                 previous.keyCoder()));
@@ -502,13 +502,7 @@ public final class TableStore {
     }
 
     private void appendEpoch(TableEpoch epoch) {
-        List<TableEpoch> epochs = new ArrayList<>(version.epochs());
-        TableEpoch last = epochs.getLast();
-        if (last.timestamp() == epoch.timestamp() && last.floorRowId() == epoch.floorRowId()) {
-            epochs.removeLast();
-        }
-        epochs.add(epoch);
-        setEpochs(epochs);
+        setEpochs(EpochList.copyEpochs(version.epochs()).appendEpoch(epoch));
     }
 
     private long publishVersion(TableVersion next) {
