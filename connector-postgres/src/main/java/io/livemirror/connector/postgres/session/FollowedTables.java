@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
 final class FollowedTables {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowedTables.class);
 
+    /** A new source's leader can move at once, which is no reason for the slower load in chunks. */
+    private static final int MAX_INTERRUPTION_COUNT = 3;
+
     /** Work that needs the lock. */
     @FunctionalInterface
     interface LockedAction {
@@ -82,8 +85,8 @@ final class FollowedTables {
     /** See {@link MappingState}. */
     private @Nullable Long removedLinkCount;
 
-    /** Whether the previous session ended during a load, and none has completed since. */
-    private boolean isResumingLoad;
+    /** See {@link MappingState}. */
+    private int interruptionCount;
 
     private boolean hasUnwrittenState;
     private long revision;
@@ -123,10 +126,16 @@ final class FollowedTables {
             for (FollowedTable table : tablesByName.values()) {
                 List<String> lastKey = savedState.loadedKeys().get(table.mapping.tableId());
                 table.prefix = lastKey == null ? null : new LoadedPrefix(lastKey);
-                isResumingLoad |= table.mapping.tableId() != 0
-                        && !table.mapping.isLoaded()
-                        && table.mapping.problem() == null
-                        && log.getSavedPosition().offset() != StreamOpener.NO_LSN;
+            }
+            interruptionCount = savedState.interruptionCount();
+            boolean wasLoading = savedState.tables().values().stream()
+                    .anyMatch(mapping -> mapping.tableId() != 0 && !mapping.isLoaded() && mapping.problem() == null);
+            if (wasLoading
+                    && !isResumingLoad()
+                    && context.hasFeatureLevel2()
+                    && log.getSavedPosition().offset() != StreamOpener.NO_LSN) {
+                interruptionCount++;
+                hasUnwrittenState = true;
             }
         }
     }
@@ -193,7 +202,7 @@ final class FollowedTables {
     }
 
     boolean isResumingLoad() {
-        return isResumingLoad;
+        return interruptionCount >= MAX_INTERRUPTION_COUNT;
     }
 
     long getHeartbeatMicros() {
@@ -414,7 +423,7 @@ final class FollowedTables {
         log.getTransaction().endLoad(schema);
         table.load = null;
         table.isInterrupted = false;
-        isResumingLoad = false;
+        interruptionCount = 0;
         setPrefix(table, null);
         table.clearFailure();
         setMapping(table, table.mapping.withLoaded(true));
@@ -441,7 +450,7 @@ final class FollowedTables {
         long stateId = log.getPosition().stateId();
         if (hasUnwrittenState) {
             stateId = context.store()
-                    .writeState(new MappingState(identity, getMappings(), removedLinkCount, getLoadedKeys()), stateId);
+                    .writeState(new MappingState(identity, getMappings(), removedLinkCount, getLoadedKeys(), interruptionCount), stateId);
             hasUnwrittenState = false;
         }
         if (log.isInTransaction()) {
