@@ -113,6 +113,8 @@ final class StreamOpener {
         if (state != null) {
             discardRows(state, saved.stateId());
             state.tables().forEach((name, mapping) -> mappings.put(name, mapping.withLoaded(false)));
+        } else if (isStateLost) {
+            saveReloadStart(saved.stateId());
         }
         long startLsn;
         try (SourceConnection connection = connect(Purpose.BULK)) {
@@ -155,6 +157,16 @@ final class StreamOpener {
                     "the connector's state in postgres/%d/ is missing or damaged".formatted(context.sourceId()));
         }
         return newest;
+    }
+
+    /** Without this, a session that follows an interruption would take the new slot for that of the lost state. */
+    private void saveReloadStart(long stateId) throws InterruptedException {
+        log.getTransaction();
+        log.commit(new SenderPosition(NO_LSN, stateId));
+        log.sendHeartbeat(log.getTimestamp());
+        while (log.getSavedPosition().offset() != NO_LSN) {
+            scope.sleepNanos(context.options().heartbeatIntervalMicros() * 1000);
+        }
     }
 
     /** Removes the source's rows from the tables that only a lost state named. Those still published start to load before the first heartbeat. */
