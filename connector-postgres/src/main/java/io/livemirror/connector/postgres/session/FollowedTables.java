@@ -450,7 +450,10 @@ final class FollowedTables {
         long stateId = log.getPosition().stateId();
         if (hasUnwrittenState) {
             stateId = context.store()
-                    .writeState(new MappingState(identity, getMappings(), removedLinkCount, getLoadedKeys(), interruptionCount), stateId);
+                    .writeState(
+                            new MappingState(
+                                    identity, getMappings(), removedLinkCount, getLoadedKeys(), interruptionCount),
+                            stateId);
             hasUnwrittenState = false;
         }
         if (log.isInTransaction()) {
