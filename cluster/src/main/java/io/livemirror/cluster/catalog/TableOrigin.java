@@ -1,7 +1,10 @@
 package io.livemirror.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param sourceColumnNames by column id, the name on the sources, which an operator's rename does not change
  * @param createdStaged whether a staged source created the table
  * @param replacements by column id; empty below feature level 2
+ * @param validities by source id; below feature level 2, {@code validFromMicros} covers that DDL too
+ * @param droppedSourceColumnIds the columns with a default whose last source was dropped; empty below feature level 2
  */
 public record TableOrigin(
         List<Group> groups,
@@ -38,16 +43,20 @@ public record TableOrigin(
         Map<Integer, String> sourceColumnNames,
         boolean createdStaged,
         List<RowMask> masks,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ColumnReplacement> replacements) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ColumnReplacement> replacements,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, DefinitionValidity> validities,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> droppedSourceColumnIds) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
     public static final TableOrigin EMPTY = new TableOrigin(
-            List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(),
-            Map.of());
+            List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(), Map.of(),
+            Map.of(), Set.of());
 
     public TableOrigin {
         replacements = Objects.requireNonNullElse(replacements, Map.of());
+        validities = Objects.requireNonNullElse(validities, Map.of());
+        droppedSourceColumnIds = Objects.requireNonNullElse(droppedSourceColumnIds, Set.of());
     }
 
     /** The sources that have one binding. */
@@ -65,6 +74,8 @@ public record TableOrigin(
         public final Map<Integer, String> sourceColumnNames;
         public final List<RowMask> masks;
         public final Map<Integer, ColumnReplacement> replacements;
+        public final Map<Integer, DefinitionValidity> validities;
+        public final Set<Integer> droppedSourceColumnIds;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -79,8 +90,11 @@ public record TableOrigin(
             sourceColumnNames = new HashMap<>(origin.sourceColumnNames);
             createdStaged = origin.createdStaged;
             replacements = new HashMap<>(origin.replacements);
+            validities = new HashMap<>(origin.validities);
+            droppedSourceColumnIds = new HashSet<>(origin.droppedSourceColumnIds);
             Set<Integer> sourceIds = catalog.sources().keySet();
             bindings.keySet().retainAll(sourceIds);
+            validities.keySet().retainAll(sourceIds);
             validFromMicros.keySet().retainAll(sourceIds);
             awaitedSourceIds.retainAll(sourceIds);
             masks = new ArrayList<>(origin.masks);
@@ -116,7 +130,9 @@ public record TableOrigin(
                     Map.copyOf(sourceColumnNames),
                     createdStaged,
                     List.copyOf(masks),
-                    Map.copyOf(replacements));
+                    Map.copyOf(replacements),
+                    Map.copyOf(validities),
+                    Set.copyOf(droppedSourceColumnIds));
         }
     }
 
@@ -127,6 +143,28 @@ public record TableOrigin(
             }
         }
         return null;
+    }
+
+    public DefinitionValidity getValidity(int sourceId) {
+        return validities.getOrDefault(sourceId, DefinitionValidity.NONE);
+    }
+
+    /** Returns the oldest snapshot at which a scan can read the source's values of {@code columnIds}, or {@link #UNSEEN}. */
+    public long getValidFromMicros(int sourceId, TableSchema table, Collection<Integer> columnIds) {
+        long micros = validFromMicros.getOrDefault(sourceId, Long.MIN_VALUE);
+        DefinitionValidity validity = validities.get(sourceId);
+        return validity == null ? micros : Math.max(micros, validity.getValidFromMicros(table, columnIds));
+    }
+
+    /** Returns whether a source has filled the column, and rows without it show a value. That is only the first shard's default. */
+    public boolean hasSourceDefault(ColumnSchema column, Catalog catalog) {
+        return column.defaultText() != null
+                && (droppedSourceColumnIds.contains(column.id())
+                        || groups.stream()
+                                .filter(group -> group.binding.findColumn(column.id()) != null)
+                                .flatMap(group -> group.sourceIds.stream())
+                                .map(id -> catalog.sources().get(id))
+                                .anyMatch(source -> source != null && source.origin() != null && !source.staged()));
     }
 
     /** Returns whether a staged source created the table, and a query of {@code sources} must not see it. */

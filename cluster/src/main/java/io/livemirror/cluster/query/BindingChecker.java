@@ -27,10 +27,10 @@ final class BindingChecker {
     static long findMinTimestamp(QueryRequest request, List<SourceDefinition> sources) {
         long minMicros = Long.MIN_VALUE;
         for (TableScan scan : listScans(request)) {
-            Map<Integer, Long> validFromMicros =
-                    request.catalog().bindings().getOrigin(scan.table().id()).validFromMicros();
+            TableOrigin origin =
+                    request.catalog().bindings().getOrigin(scan.table().id());
             for (SourceDefinition source : sources) {
-                long micros = validFromMicros.getOrDefault(source.id(), TableOrigin.UNSEEN);
+                long micros = origin.getValidFromMicros(source.id(), scan.table(), scan.columnIds());
                 minMicros = micros == TableOrigin.UNSEEN ? minMicros : Math.max(minMicros, micros);
             }
         }
@@ -65,7 +65,10 @@ final class BindingChecker {
         }
         Map<String, Integer> columnIds = mapSourceNames(scan, origin);
         Map<String, Integer> defaultedColumnIds = new HashMap<>(columnIds);
-        defaultedColumnIds.values().removeIf(columnId -> !hasSourceDefault(scan, columnId, origin, catalog));
+        defaultedColumnIds
+                .values()
+                .removeIf(columnId -> !origin.hasSourceDefault(
+                        scan.table().columns().get(scan.table().findColumnIndex(columnId)), catalog));
         IdentityHashMap<TableBinding, Optional<String>> problems = new IdentityHashMap<>();
         for (SourceDefinition source : snapshot.getSources()) {
             TableBinding binding = origin.findBinding(source.id());
@@ -88,7 +91,7 @@ final class BindingChecker {
             }
             if (problem != null
                     || snapshot.getTimestampMicros()
-                            < origin.validFromMicros().getOrDefault(source.id(), Long.MIN_VALUE)) {
+                            < origin.getValidFromMicros(source.id(), scan.table(), scan.columnIds())) {
                 throw new LivemirrorException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "the load of table \"%s\" from source \"%s\" is incomplete%s"
@@ -106,21 +109,6 @@ final class BindingChecker {
             }
         }
         return columnIds;
-    }
-
-    /** Returns whether a source fills the column, and rows without it show a value. That is only the first shard's default. */
-    private static boolean hasSourceDefault(TableScan scan, int columnId, TableOrigin origin, Catalog catalog) {
-        return scan.table()
-                                .columns()
-                                .get(scan.table().findColumnIndex(columnId))
-                                .defaultText()
-                        != null
-                && origin.groups().stream()
-                        .anyMatch(group -> group.binding().findColumn(columnId) != null
-                                && group.sourceIds().stream()
-                                        .map(id -> catalog.sources().get(id))
-                                        .anyMatch(source ->
-                                                source != null && source.origin() != null && !source.staged()));
     }
 
     private static @Nullable String findMissingColumn(TableBinding binding, Map<String, Integer> columnIds) {

@@ -45,6 +45,7 @@ final class DropStatements {
             objectIds.forEach(editor::removeObject);
             ReferenceSources.requireExistingSources(editor.getCatalog());
             Exclusions.recordDrops(catalog, editor, objectIds);
+            SourceDefaults.recordDrops(catalog, editor);
             for (RoleDefinition role : editor.getCatalog().roles().values()) {
                 List<Grant> grants = role.grants().stream()
                         .filter(grant -> !objectIds.contains(grant.objectId()))

@@ -1,6 +1,7 @@
 package io.livemirror.definition.ddl;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.SourceOrigin;
@@ -70,10 +71,24 @@ public final class SourceFinisher {
                             && hasChanged(Objects.requireNonNull(checked.get()), editor.getCatalog(), current)) {
                         throw createConflict(source);
                     }
+                    acceptLaterDefinitions(editor, current);
                     editor.putSource(current.withFinished(true));
                 },
                 (_, _, _) -> Set.of(),
                 () -> checked.set(checkSource(source, isForced)));
+    }
+
+    /** A source that ends before DDL which has kept its rows is a shard that never migrates, so it limits no snapshot. */
+    private void acceptLaterDefinitions(CatalogEditor editor, SourceDefinition source) {
+        Catalog catalog = editor.getCatalog();
+        catalog.bindings().origins().forEach((tableId, origin) -> {
+            if (origin.validities().containsKey(source.id())
+                    && origin.getValidity(source.id()).latestMicros() > getWatermarkMicros(source)) {
+                TableOrigin.Builder builder = new TableOrigin.Builder(origin, catalog);
+                builder.validities.remove(source.id());
+                editor.putOrigin(tableId, builder.build());
+            }
+        });
     }
 
     /** Returns the catalog under which the source was found complete. */

@@ -6,9 +6,11 @@ import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -26,9 +28,7 @@ public final class AffectedTables {
 
     /** Returns the mapped tables whose name, columns or rows are others in {@code publication}. */
     public Set<Integer> findAlteredIds(Publication publication, MemberSizes sizes) {
-        Map<Integer, PublishedTable> tablesByOid = new HashMap<>();
-        publication.partitions().forEach(table -> tablesByOid.put(table.oid(), table));
-        publication.tables().forEach(table -> tablesByOid.put(table.oid(), table));
+        Map<Integer, PublishedTable> tablesByOid = mapTablesByOid(publication);
         Set<Integer> tableIds = new HashSet<>();
         for (TableMapping mapping : mappings.values()) {
             PublishedTable current = tablesByOid.get(mapping.source().oid());
@@ -40,6 +40,29 @@ public final class AffectedTables {
             }
         }
         return tableIds;
+    }
+
+    /** Returns the changes of those tables among {@link #findAlteredIds} that have kept their rows. */
+    public List<DefinitionChange> listDefinitionChanges(Publication publication, MemberSizes sizes) {
+        Map<Integer, PublishedTable> tablesByOid = mapTablesByOid(publication);
+        List<DefinitionChange> changes = new ArrayList<>();
+        for (TableMapping mapping : mappings.values()) {
+            PublishedTable current = tablesByOid.get(mapping.source().oid());
+            if (current != null && mapping.isLoaded() && mapping.problem() == null) {
+                ChangeClassifier classifier = new ChangeClassifier(mapping, current, sizes, _ -> true);
+                if (classifier.changesAnswers() && !classifier.changesRows()) {
+                    changes.add(new DefinitionChange(mapping, current));
+                }
+            }
+        }
+        return changes;
+    }
+
+    private static Map<Integer, PublishedTable> mapTablesByOid(Publication publication) {
+        Map<Integer, PublishedTable> tablesByOid = new HashMap<>();
+        publication.partitions().forEach(table -> tablesByOid.put(table.oid(), table));
+        publication.tables().forEach(table -> tablesByOid.put(table.oid(), table));
+        return tablesByOid;
     }
 
     /** Returns the tables that no mapping has, but that the source has filled, or that a new table of it can fill. */

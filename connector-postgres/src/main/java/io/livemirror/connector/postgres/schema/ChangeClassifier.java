@@ -103,16 +103,21 @@ final class ChangeClassifier {
     /** Returns whether a query can tell the two definitions apart, or the rows that they have. */
     boolean changesAnswers() {
         return !previous.equals(current)
-                && (findReloadCause() != null
-                        || !purgeConditions.isEmpty()
-                        || ObjectNames.listChangedOids(previous, current).length > 0
-                        || !removedRanges.isEmpty()
-                        || current.keyProblem() != null
+                && (changesRows()
                         || !previous.formatName().equals(current.formatName())
-                        || !listKeyNumbers(previous).equals(listKeyNumbers(current))
                         || !listColumnNumbers(previous).equals(listColumnNumbers(current))
                         || !PublishedColumn.createShape(previous.columns())
                                 .equals(PublishedColumn.createShape(current.columns())));
+    }
+
+    /** Returns whether the rows, their key or the values of a remaining column can differ. */
+    boolean changesRows() {
+        return findReloadCause() != null
+                || !purgeConditions.isEmpty()
+                || ObjectNames.listChangedOids(previous, current).length > 0
+                || !removedRanges.isEmpty()
+                || current.keyProblem() != null
+                || !listKeyNumbers(previous).equals(listKeyNumbers(current));
     }
 
     /** Returns the purges that are pending, after {@link #findReloadCause} has returned null. */

@@ -8,6 +8,7 @@ import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.schema.AffectedTables;
+import io.livemirror.connector.postgres.schema.DefinitionChange;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MemberSizes;
 import io.livemirror.connector.postgres.schema.PublicationReconciler;
@@ -76,6 +77,9 @@ final class FollowedTables {
 
     /** A later reading, whose altered tables refuse the snapshots before {@link #guardedMicros}. */
     private @Nullable Publication guardedPublication;
+
+    /** Whether {@link #guardedPublication} can have DDL that the mappings lack. */
+    private boolean hasPendingReading;
 
     private long guardedMicros;
 
@@ -334,8 +338,21 @@ final class FollowedTables {
     /** Makes the tables that {@code publication} alters refuse the snapshots so far, without changing a mapping. */
     void guardTables(Publication publication, MemberSizes sizes) {
         guardedPublication = publication;
+        hasPendingReading = true;
         guardedMicros = getMicrosAfter(sizes.micros());
-        guard.raiseValidFrom(findAffectedIds(context.catalogs().getCatalog(), publication, sizes), guardedMicros);
+        Catalog catalog = context.catalogs().getCatalog();
+        Set<Integer> affectedIds = findAffectedIds(catalog, publication, sizes);
+        List<DefinitionChange> changes = listDefinitionChanges(catalog, publication, sizes);
+        if (affectedIds.stream().anyMatch(tableId -> guard.isValidBefore(catalog, tableId, guardedMicros))) {
+            context.catalogs()
+                    .update(editor ->
+                            guard.guardChanges(editor, editor.getCatalog(), affectedIds, changes, guardedMicros, true));
+        }
+    }
+
+    /** Records that the reading which is reconciled next is no older than the one of {@link #guardTables}. */
+    void clearPendingReading() {
+        hasPendingReading = false;
     }
 
     /** Handles the changes of a relation that was gone at {@code micros}, and that a table can have included until then. */
@@ -464,9 +481,18 @@ final class FollowedTables {
 
     /** The DDL has committed at an unknown time before the reading, so an altered table refuses the snapshots up to it. */
     private Map<String, Result> reconcileCatalog(PublicationReconciler.Input input, CatalogEditor editor) {
-        Set<Integer> affectedIds = findAffectedIds(editor.getCatalog(), input.publication(), input.sizes());
+        Catalog before = editor.getCatalog();
+        Set<Integer> affectedIds = findAffectedIds(before, input.publication(), input.sizes());
         Map<String, Result> results = PublicationReconciler.reconcileTables(input, editor);
-        guard.raiseValidFrom(editor, affectedIds, getMicrosAfter(input.sizes().micros()));
+        List<DefinitionChange> changes = listDefinitionChanges(before, input.publication(), input.sizes());
+        changes.removeIf(change -> !change.keepsRows(results));
+        guard.guardChanges(
+                editor,
+                before,
+                affectedIds,
+                changes,
+                getMicrosAfter(input.sizes().micros()),
+                hasPendingReading);
         return results;
     }
 
@@ -479,7 +505,7 @@ final class FollowedTables {
         Set<Integer> alteredIds = createAffectedTables(catalog).findAlteredIds(publication, sizes);
         for (FollowedTable table : tablesByName.values()) {
             int tableId = table.mapping.tableId();
-            boolean isProvisional = guard.getValidFromMicros(catalog, tableId) > heartbeatMicros + 1;
+            boolean isProvisional = guard.getLatestChangeMicros(catalog, tableId) > heartbeatMicros + 1;
             boolean isInDoubt =
                     isProvisional ? hasNewTimeline || hasRestarted : hasNewTimeline && alteredIds.contains(tableId);
             if ((table.mapping.isLoaded() || table.prefix != null) && isInDoubt) {
@@ -494,6 +520,15 @@ final class FollowedTables {
         Set<Integer> tableIds = affected.findAlteredIds(publication, sizes);
         tableIds.addAll(affected.findUnmappedIds(publication));
         return tableIds;
+    }
+
+    /** Omits a table that another table of the source can fill from now on. */
+    private List<DefinitionChange> listDefinitionChanges(Catalog catalog, Publication publication, MemberSizes sizes) {
+        AffectedTables affected = createAffectedTables(catalog);
+        List<DefinitionChange> changes = affected.listDefinitionChanges(publication, sizes);
+        Set<Integer> unmappedIds = changes.isEmpty() ? Set.of() : affected.findUnmappedIds(publication);
+        changes.removeIf(change -> unmappedIds.contains(change.mapping().tableId()));
+        return changes;
     }
 
     private AffectedTables createAffectedTables(Catalog catalog) {

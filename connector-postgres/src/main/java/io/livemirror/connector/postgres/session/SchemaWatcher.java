@@ -278,8 +278,9 @@ final class SchemaWatcher {
             changeLsn = readLsn();
         }
         applied = reading;
-        if (checked == null || checked.number < reading.number) {
+        if (checked == null || checked.number <= reading.number) {
             checked = reading;
+            tables.clearPendingReading();
         }
         appliedCatalogVersion = catalogVersion;
         if (isUnchanged) {

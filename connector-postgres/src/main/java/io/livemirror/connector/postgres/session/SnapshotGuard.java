@@ -2,10 +2,15 @@ package io.livemirror.connector.postgres.session;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.DefinitionValidity;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.connector.postgres.schema.DefinitionChange;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 
 /** Keeps queries off the snapshots at which a source's mirrored rows can differ from the source. */
@@ -33,16 +38,58 @@ final class SnapshotGuard {
         Catalog catalog = editor.getCatalog();
         for (int tableId : tableIds) {
             if (isValidBefore(catalog, tableId, micros)) {
-                SourceDefinition source = catalog.sources().get(context.sourceId());
-                if (source != null && source.finished()) {
-                    throw new CancellationException("the source is finished");
-                }
-                TableOrigin.Builder origin =
-                        new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
+                TableOrigin.Builder origin = editOrigin(catalog, tableId);
                 origin.validFromMicros.put(context.sourceId(), micros);
                 editor.putOrigin(tableId, origin.build());
             }
         }
+    }
+
+    /** Returns a timestamp after the readings of all DDL that has altered the source's table. */
+    long getLatestChangeMicros(Catalog catalog, int tableId) {
+        DefinitionValidity validity =
+                catalog.bindings().getOrigin(tableId).validities().get(context.sourceId());
+        return Math.max(
+                getValidFromMicros(catalog, tableId), validity == null ? Long.MIN_VALUE : validity.latestMicros());
+    }
+
+    /**
+     * Makes {@code tableIds} refuse the snapshots before {@code micros}, but one with a member of {@code changes} only for
+     * the scans that depend on it. {@code before} is the catalog before the edit; see {@link DefinitionChange#raiseValidity}.
+     */
+    void guardChanges(
+            CatalogEditor editor,
+            Catalog before,
+            Set<Integer> tableIds,
+            List<DefinitionChange> changes,
+            long micros,
+            boolean isPending) {
+        Catalog after = editor.getCatalog();
+        Set<Integer> remainingIds = new HashSet<>(tableIds);
+        for (DefinitionChange change : changes) {
+            int tableId = change.mapping().tableId();
+            TableDefinition oldTable = before.tables().get(tableId);
+            TableDefinition table = after.tables().get(tableId);
+            if (oldTable != null && table != null && after.features().hasLevel2()) {
+                DefinitionValidity validity =
+                        after.bindings().getOrigin(tableId).getValidity(context.sourceId());
+                TableOrigin.Builder origin = editOrigin(after, tableId);
+                origin.validities.put(
+                        context.sourceId(),
+                        change.raiseValidity(validity, oldTable.schema(), table.schema(), micros, isPending));
+                editor.putOrigin(tableId, origin.build());
+                remainingIds.remove(tableId);
+            }
+        }
+        raiseValidFrom(editor, remainingIds, micros);
+    }
+
+    private TableOrigin.Builder editOrigin(Catalog catalog, int tableId) {
+        SourceDefinition source = catalog.sources().get(context.sourceId());
+        if (source != null && source.finished()) {
+            throw new CancellationException("the source is finished");
+        }
+        return new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
     }
 
     /** Orders the loss of the tables' rows with FINISH, so that the later of the two fails. It costs at most one snapshot. */
@@ -57,7 +104,7 @@ final class SnapshotGuard {
         });
     }
 
-    private boolean isValidBefore(Catalog catalog, int tableId, long micros) {
+    boolean isValidBefore(Catalog catalog, int tableId, long micros) {
         return catalog.tables().containsKey(tableId) && getValidFromMicros(catalog, tableId) < micros;
     }
 }

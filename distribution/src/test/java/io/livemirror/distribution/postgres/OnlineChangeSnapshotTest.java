@@ -1,0 +1,96 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.distribution.fixture.Sql;
+import java.sql.Connection;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** DDL that keeps a table's rows refuses only the queries whose answers depend on it. */
+class OnlineChangeSnapshotTest extends MirrorTestBase {
+    @BeforeEach
+    void mirrorTables() throws Exception {
+        shard.execute("""
+                CREATE TABLE item (id int PRIMARY KEY, amount int, note varchar(5)) PARTITION BY RANGE (id);
+                CREATE TABLE item_1 PARTITION OF item FOR VALUES FROM (0) TO (10); INSERT INTO item VALUES (1, 10, 'a');
+                CREATE TABLE pause (id int PRIMARY KEY, dictionary regdictionary)""");
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "SELECT id FROM item UNION ALL SELECT id FROM pause");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ADD total int",
+                "ADD total int DEFAULT 5",
+                "DROP note",
+                "RENAME note TO remark",
+                "ALTER note TYPE text"
+            })
+    void heldSnapshotKeepsTheUnalteredColumns(String action) throws Exception {
+        try (Connection holder = cluster.connect(1);
+                Connection reader = cluster.connect(1)) {
+            Sql.execute(holder, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            String timestamp =
+                    Sql.queryRows(holder, "SELECT snapshot_timestamp()").getFirst();
+            shard.execute("INSERT INTO item VALUES (2, 20)", "ALTER TABLE item " + action);
+            assertEqualAfterLoad(shard, "TABLE item");
+            Sql.execute(reader, "SET as_of_timestamp = '%s'".formatted(timestamp));
+            assertThat(Sql.queryRows(reader, "SELECT amount FROM item")).containsExactly("10");
+            assertThatThrownBy(() -> Sql.queryRows(reader, "TABLE item"))
+                    .hasMessageFindingMatch("is incomplete|has been replaced");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ADD total int DEFAULT 5, item, 1|10|a|5", "DROP note, item, 1|10", "RENAME TO article, article, 1|10|a"
+    })
+    void forcedFinishKeepsTheRowsOfAStreamThatIsBehindDdl(String action, String tableName, String expectedRow)
+            throws Exception {
+        finishBehindDdl("ALTER TABLE item " + action);
+        assertThat(cluster.queryRows("TABLE " + tableName)).containsExactly(expectedRow);
+    }
+
+    @Test
+    void forcedFinishIsRefusedIfDdlHasRemovedRowsAheadOfTheStream() {
+        assertThatThrownBy(() -> finishBehindDdl("DROP TABLE item_1")).hasMessageContaining("are incomplete");
+    }
+
+    @Test
+    void defaultOfADroppedSourceIsNotShownForOtherShards() throws Exception {
+        Shard other = createShard();
+        other.execute("CREATE TABLE item (id int PRIMARY KEY, amount int, note varchar(5))");
+        cluster.execute(other.formatCreateSource());
+        assertEqualAfterLoad(other, "TABLE item");
+        other.execute("ALTER TABLE item ADD total int DEFAULT 4");
+        assertEqualAfterLoad(other, "SELECT total FROM item");
+        cluster.execute("DROP SOURCE " + other.name());
+        assertThatThrownBy(() -> queryMirror(shard, "SELECT total FROM item"))
+                .hasMessageContaining("run that migration");
+        assertEqualNow(shard, "SELECT amount FROM item");
+        shard.execute("ALTER TABLE item ADD total int DEFAULT 5");
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
+    private void finishBehindDdl(String ddl) throws Exception {
+        String dictionaryOid =
+                shard.queryRows("SELECT 'simple'::regdictionary::oid").getFirst();
+        try (Connection blocker = shard.connect()) {
+            // The WAL sender stops at the row of pause, whose text is in this catalog.
+            Sql.execute(blocker, "BEGIN; LOCK pg_ts_dict");
+            shard.execute(
+                    "INSERT INTO pause VALUES (1, %s)".formatted(dictionaryOid),
+                    ddl + "; ALTER TABLE pause ADD marker int");
+            waitUntil(() -> assertThat(
+                            cluster.queryRows("SELECT 1 FROM information_schema.columns WHERE column_name = 'marker'"))
+                    .isNotEmpty());
+            cluster.execute("ALTER SOURCE %s FINISH FORCE".formatted(shard.name()));
+        }
+    }
+}
