@@ -15,6 +15,6 @@ means refusing the first.
 
 **Rejected.** A round trip measures only the delay after the sender. A PostgreSQL source could be asked for its clock over a second connection; that is not built.
 
-**Test.** `HeldSnapshotTest.asOfTimestampFailsAfterAChangeOfWhatItReads`, with the settings that a split uses.
+**Test.** `HeldSnapshotTest.asOfTimestampFailsAfterAChangeOfWhatItReads`, with the settings that a split uses, and `DefinitionChangeTest` through Trino.
 
 **Cost.** See C7.

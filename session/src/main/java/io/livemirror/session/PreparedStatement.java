@@ -47,7 +47,20 @@ public record PreparedStatement(
                 columns == null ? Stream.empty() : columns.stream().map(Column::type));
     }
 
-    List<Integer> listTypeOids() {
-        return streamTypes().map(DataType::getOid).toList();
+    /**
+     * Returns whether a client that has this description can use {@code current}. An enum's OID changes with its name, and a
+     * parameter that was declared with the former one is text unless its context has the enum. Both are sent as the label.
+     */
+    boolean hasSameWireFormats(PreparedStatement current) {
+        return listFormatOids().equals(current.listFormatOids());
+    }
+
+    private List<Integer> listFormatOids() {
+        return streamTypes()
+                .map(type -> !(type.details() instanceof EnumType)
+                        ? type
+                        : type.elementKind() == null ? DataType.TEXT : DataType.ofArray(DataType.TEXT))
+                .map(DataType::getOid)
+                .toList();
     }
 }

@@ -81,7 +81,7 @@ final class StatementExecutor {
                 statement.declaredTypes().stream()
                         .map(type -> type.details() instanceof EnumType ? findEnumType(type.getOid()) : type)
                         .toList());
-        return current.listTypeOids().equals(statement.listTypeOids()) ? current : statement;
+        return statement.hasSameWireFormats(current) ? current : statement;
     }
 
     DataType findEnumType(int oid) {

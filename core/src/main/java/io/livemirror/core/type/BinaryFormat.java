@@ -142,7 +142,10 @@ public final class BinaryFormat {
     private static List<@Nullable Object> readArray(DataType type, ByteBuffer input) {
         int dimensionCount = input.getInt();
         input.getInt(); // The flag for null elements is redundant.
-        if (input.getInt() != type.getElementType().getOid()) {
+        int elementOid = input.getInt();
+        // A client can still have the OID that an enum had before it was renamed.
+        boolean mayBeFormerOid = type.details() instanceof EnumType && elementOid >= NamedType.FIRST_OID;
+        if (elementOid != type.getElementType().getOid() && !mayBeFormerOid) {
             throw createInvalid(type);
         }
         List<@Nullable Object> elements = new ArrayList<>();
