@@ -178,16 +178,14 @@ class SourceTypesTest extends MirrorTestBase {
         cluster.execute(shard.formatCreateSource());
         assertEqualAfterLoad(shard, "TABLE task");
         try (Connection connection = cluster.connect(1)) {
-            Sql.execute(
-                    connection,
-                    "PREPARE by_stage (stage, stage[], stage) AS SELECT stage, $3::text FROM task WHERE stage = $1 AND stage = ANY ($2)");
+            Sql.execute(connection, "PREPARE by_stage AS SELECT stage FROM task WHERE stage = $1 AND stage = ANY ($2)");
             shard.execute(
                     "ALTER TYPE stage ADD VALUE 'done'",
                     "ALTER TYPE stage RENAME TO phase",
                     "INSERT INTO task VALUES (2, 'done')");
-            assertEqualAfterLoad(shard, "SELECT id FROM task WHERE stage = 'done'::phase");
-            assertThat(Sql.queryRows(connection, "EXECUTE by_stage('done', '{done}', 'done')"))
-                    .containsExactly("done|done");
+            assertEqualAfterLoad(shard, "TABLE task");
+            assertThat(Sql.queryRows(connection, "EXECUTE by_stage('done', '{done}')"))
+                    .containsExactly("done");
         }
     }
 
