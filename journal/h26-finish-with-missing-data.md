@@ -7,6 +7,7 @@ source could then send neither.
 
 **Cause and fix.** [B14](b9-b14-finish.md) refused a pushed source, and `FINISH FORCE`, only during a load. A table that is missing data now counts too.
 
-**Not covered.** The check reads a replica's state, so it misses such an update that is not replayed yet. Stop the sender before `FINISH`.
+**Left.** The check reads a replica's state, so it misses a load or such an update that arrives at the same time
+(`tools/repro/definitions/finish_races_with_sender.py`). Ordering the two needs a FINISH that the log can refuse, which is not built.
 
 **Test.** `FinishTest.pushedSourceCannotBeFinishedWhileATableIsMissingData`. **Cost.** None.

@@ -1,24 +1,35 @@
 package io.livemirror.connector.trino;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.Map;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.sql.SQLException;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trino.Session;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** DDL after Trino has planned a query, and before its splits run. */
+/** DDL after Trino has planned a query and pinned its snapshot, and before its splits run. */
 class DefinitionChangeTest {
+    private static final Queue<String> PENDING_DDL = new ConcurrentLinkedQueue<>();
+    private static final ExecutorService EXECUTOR = Executors.newVirtualThreadPerTaskExecutor();
+
     private static TestMirror mirror;
-    private static long watermarkMicros = 1_700_000_000_000_000L;
+    private static ServerSocket proxy;
+    private static Session session;
 
     @BeforeAll
     static void loadTable(@TempDir Path directory) throws Exception {
@@ -27,16 +38,21 @@ class DefinitionChangeTest {
                 CREATE TABLE item (id int PRIMARY KEY, price int, cost int); CREATE SOURCE east;
                 CREATE VIEW amounts AS SELECT id AS amount FROM item""");
         ingestLog("""
-                {"op":"begin","sequence":1,"commit_timestamp":%d}
+                {"op":"begin","sequence":1,"commit_timestamp":1}
                 {"op":"insert","table":"item","row":{"id":1,"price":100,"cost":60}}
                 {"op":"commit"}
-                """.formatted(watermarkMicros) + formatHeartbeat());
+                """);
         mirror.waitUntilTrue("SELECT count(*) = 1 FROM item");
+        proxy = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"));
+        var _ = EXECUTOR.submit(DefinitionChangeTest::forwardConnections);
+        session = TestTrino.createCatalog("proxied", Map.of("livemirror.servers", "127.0.0.1:" + proxy.getLocalPort(), "livemirror.connect-to-replicas", "false"));
     }
 
     @AfterAll
-    static void stopCluster() {
+    static void stopCluster() throws IOException {
         mirror.close();
+        proxy.close();
+        EXECUTOR.shutdownNow();
     }
 
     @Test
@@ -60,24 +76,34 @@ class DefinitionChangeTest {
                 .containsExactly("1");
     }
 
-    /** The coordinator's transaction waits for a heartbeat, which follows the DDL. */
-    private static List<String> queryAcrossDdl(String query, String ddl) throws Exception {
-        watermarkMicros += 1_000_000;
-        Session session = TestTrino.setProperty(
-                mirror.session,
-                "min_snapshot_timestamp",
-                Instant.EPOCH.plus(watermarkMicros, ChronoUnit.MICROS).toString());
-        FutureTask<List<String>> rows = new FutureTask<>(() -> TestTrino.queryRows(session, query));
-        Thread.ofPlatform().daemon().start(rows);
-        mirror.waitUntilTrue(
-                "SELECT count(*) > 0 FROM system.queries WHERE query = 'SELECT snapshot_timestamp()::text' AND elapsed_ms > 1000");
-        mirror.executeNative(ddl);
-        ingestLog(formatHeartbeat());
-        return rows.get(TestMirror.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    private static List<String> queryAcrossDdl(String query, String ddl) throws InterruptedException {
+        mirror.waitUntilTrue("SELECT count(*) = 0 FROM system.pins");
+        PENDING_DDL.add(ddl);
+        try {
+            return TestTrino.queryRows(session, query);
+        } finally {
+            assertThat(PENDING_DDL).isEmpty();
+        }
     }
 
-    private static String formatHeartbeat() {
-        return "{\"op\":\"heartbeat\",\"timestamp\":%d}\n".formatted(watermarkMicros);
+    /** The first connection after the snapshot is pinned is a split's. It waits for the pending DDL. */
+    private static Void forwardConnections() throws IOException, SQLException {
+        URI node = URI.create("//" + mirror.endpoints.sqlAddresses().getFirst());
+        while (true) {
+            Socket client = proxy.accept();
+            if (!PENDING_DDL.isEmpty() && !mirror.queryNative("SELECT 1 FROM system.pins").isEmpty()) {
+                mirror.executeNative(PENDING_DDL.remove());
+            }
+            Socket server = new Socket(node.getHost(), node.getPort());
+            var _ = EXECUTOR.submit(() -> forwardBytes(client, server));
+            var _ = EXECUTOR.submit(() -> forwardBytes(server, client));
+        }
+    }
+
+    private static long forwardBytes(Socket source, Socket target) throws IOException {
+        try (target) {
+            return source.getInputStream().transferTo(target.getOutputStream());
+        }
     }
 
     private static void ingestLog(String log) throws Exception {
