@@ -1,22 +1,22 @@
 package io.livemirror.connector.trino;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.Map;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.URI;
-import java.sql.SQLException;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trino.Session;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,7 +45,13 @@ class DefinitionChangeTest {
         mirror.waitUntilTrue("SELECT count(*) = 1 FROM item");
         proxy = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"));
         var _ = EXECUTOR.submit(DefinitionChangeTest::forwardConnections);
-        session = TestTrino.createCatalog("proxied", Map.of("livemirror.servers", "127.0.0.1:" + proxy.getLocalPort(), "livemirror.connect-to-replicas", "false"));
+        session = TestTrino.createCatalog(
+                "proxied",
+                Map.of(
+                        "livemirror.servers",
+                        "127.0.0.1:" + proxy.getLocalPort(),
+                        "livemirror.connect-to-replicas",
+                        "false"));
     }
 
     @AfterAll
@@ -91,7 +97,8 @@ class DefinitionChangeTest {
         URI node = URI.create("//" + mirror.endpoints.sqlAddresses().getFirst());
         while (true) {
             Socket client = proxy.accept();
-            if (!PENDING_DDL.isEmpty() && !mirror.queryNative("SELECT 1 FROM system.pins").isEmpty()) {
+            if (!PENDING_DDL.isEmpty()
+                    && !mirror.queryNative("SELECT 1 FROM system.pins").isEmpty()) {
                 mirror.executeNative(PENDING_DDL.remove());
             }
             Socket server = new Socket(node.getHost(), node.getPort());
