@@ -221,6 +221,7 @@ final class SourceReplica {
 
     private boolean cannotWriteCheckpoint() {
         return replayError != null
+                || (session != null && session.findStore() == null)
                 || (session != null
                         && session.hasUnreadableTable()
                         && !node.getCatalog().features().hasLevel2());

@@ -141,6 +141,20 @@ class ObjectRecoveryTest {
     }
 
     @Test
+    void longRestoreLeavesRoomInTheLogForOtherSources() {
+        cluster.raiseFeatureLevel();
+        cluster.nodes.forEach(SimulatedNode::kill);
+        for (SimulatedNode node : cluster.nodes) {
+            node.maximumReplayNanos = 100_000 * Scheduler.SECOND;
+            node.start();
+        }
+        sender.generates = true;
+        scheduler.runFor(300 * Scheduler.SECOND);
+
+        assertThat(first.findGroup(sender.sourceId).computeOwnShare()).isBetween(0.05, 0.25);
+    }
+
+    @Test
     void replicaThatReadsZerosIsNotReadyAndDropsNothingAsTheOnlyLeader() throws IOException {
         first.objectStore.zeroedKeys = key -> key.matches(".*[.](flush|rewrite|pack)");
         first.kill();
