@@ -13,7 +13,7 @@ The second case has no fix for a pushed source. Take one whose clock is right an
 changes wait 3 s before they reach the sender. Both give the cluster the same bytes at the same moments, and only the second is stale. Refusing it
 means refusing the first.
 
-**Rejected.** A round trip measures only the delay after the sender. A PostgreSQL source could be asked for its clock over a second connection; that is not built.
+**Rejected.** A round trip measures only the delay after the sender. A PostgreSQL source is [asked for its clock](c18-fast-server-clock.md).
 
 **Test.** `HeldSnapshotTest.asOfTimestampFailsAfterAChangeOfWhatItReads`, with the settings that a split uses, and `DefinitionChangeTest` through Trino.
 

@@ -14,7 +14,12 @@ public interface IngestStream {
     }
 
     /** Also saves {@code position}, which follows the batch's last complete transaction or its heartbeat. */
-    void appendBatch(byte[] encodedBatch, SenderPosition position);
+    default void appendBatch(byte[] encodedBatch, SenderPosition position) {
+        appendBatch(encodedBatch, position, 0);
+    }
+
+    /** Also counts {@code ageMicros}, the time since the source took the batch's last timestamp, in the lag. */
+    void appendBatch(byte[] encodedBatch, SenderPosition position, long ageMicros);
 
     /** Ends the stream. Queued complete transactions may still be saved. */
     void close();

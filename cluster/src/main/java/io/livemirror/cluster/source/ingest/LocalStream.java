@@ -33,6 +33,7 @@ public final class LocalStream implements IngestStream {
     private Runnable inputListener = () -> {};
     private @Nullable LivemirrorException rejection;
     private long leadingMicros;
+    private long contactMicros = Long.MIN_VALUE;
     private long openTerm;
     private long batchCount;
     private volatile boolean inputEnded;
@@ -48,7 +49,7 @@ public final class LocalStream implements IngestStream {
     }
 
     @Override
-    public void appendBatch(byte[] encodedBatch, SenderPosition position) {
+    public void appendBatch(byte[] encodedBatch, SenderPosition position, long ageMicros) {
         if (inputEnded) {
             return;
         }
@@ -60,8 +61,9 @@ public final class LocalStream implements IngestStream {
                     "the sender has more than %d bytes that are not saved".formatted(MAX_QUEUED_BYTES))));
             return;
         }
-        IncomingBatch batch =
-                new IncomingBatch(encodedBatch, position, environment.clock().getMicros());
+        // The estimate of the source's clock would count an interval twice if this time went back.
+        contactMicros = Math.max(contactMicros, environment.clock().getMicros() - ageMicros);
+        IncomingBatch batch = new IncomingBatch(encodedBatch, position, contactMicros);
         batch.validateIfSmall(environment.catalogs().getCatalog(), byteCount <= RemoteStream.MAX_DECODED_QUEUE_BYTES);
         submitInput(() -> batches.add(batch));
     }

@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestStream;
+import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 
@@ -9,6 +10,7 @@ import io.livemirror.protocol.change.ChangeBatchBuilder;
 final class ScriptedStream implements IngestListener {
     final ChangeBatchBuilder builder;
     final IngestStream stream;
+    long ageMicros;
     boolean opened;
     long savedSequence;
     long watermarkMicros = Long.MIN_VALUE;
@@ -20,7 +22,8 @@ final class ScriptedStream implements IngestListener {
     ScriptedStream(SimulatedCluster cluster, int sourceId, long coveredSequence) {
         this.cluster = cluster;
         stream = cluster.findLeader(sourceId).process.sourceNode.openStream(sourceId, this);
-        builder = new ChangeBatchBuilder(coveredSequence, (_, batch) -> stream.appendBatch(batch));
+        builder = new ChangeBatchBuilder(
+                coveredSequence, (_, batch) -> stream.appendBatch(batch, SenderPosition.NONE, ageMicros));
         cluster.waitUntil("the stream opens", () -> opened);
     }
 

@@ -54,6 +54,24 @@ class WatermarkTest {
     }
 
     @Test
+    void lagCountsTheAgeOfABatchWhoseTimestampLooksCurrent() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+            int sourceId = cluster.createSource();
+            cluster.waitUntil("the source has a leader", cluster::isSettled);
+            ScriptedStream stream = new ScriptedStream(cluster, sourceId, 0);
+            stream.ageMicros = 2_000_000;
+            long timestampMicros = cluster.scheduler.getWallMicros();
+            stream.addHeartbeat(timestampMicros).send();
+            cluster.scheduler.runFor(200 * Scheduler.MILLISECOND);
+
+            WatermarkView view =
+                    cluster.getNode(1).process.sourceNode.getWatermarks().getCurrentView();
+            assertThat(view.computeLag(new int[] {sourceId}, timestampMicros).lagMicros())
+                    .isBetween(2_300_000L, 2_500_000L);
+        }
+    }
+
+    @Test
     void lagCountsTheLastContactEvenIfTheWatermarkIsInTheFuture() {
         try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
             int sourceId = cluster.createSource();

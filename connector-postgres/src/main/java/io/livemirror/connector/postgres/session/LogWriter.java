@@ -6,7 +6,9 @@ import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.source.ReplicationStream;
+import io.livemirror.connector.postgres.source.ServerClock;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.time.Clock;
 import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.BatchPart;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
@@ -30,6 +32,8 @@ final class LogWriter implements IngestListener, AutoCloseable {
     private static final int BATCH_OVERHEAD_BYTES = 1024;
 
     private record UnsavedBatch(int byteCount, SenderPosition position) {}
+
+    final ServerClock serverClock = new ServerClock();
 
     private final IngestStream stream;
     private final Consumer<@Nullable LivemirrorException> endListener;
@@ -216,7 +220,10 @@ final class LogWriter implements IngestListener, AutoCloseable {
             unsavedBatches.add(batch);
             unsavedBytes += batch.byteCount;
         }
-        stream.appendBatch(encodedBatch, batch.position);
+        stream.appendBatch(
+                encodedBatch,
+                batch.position,
+                serverClock.computeAgeMicros(timestampMicros, System.nanoTime() / 1000, Clock.SYSTEM.getWallMicros()));
     }
 
     private synchronized void waitForUnsavedBytes(long maxByteCount) {

@@ -126,7 +126,7 @@ public final class SourceSession {
     private void followStream(LogWriter log) throws SQLException, IOException, InterruptedException {
         migrateTextColumns(log.getPosition().stateId());
         SourceConnection control = connect(Purpose.CONTROL);
-        scope.startThread(context.formatThreadName("heartbeat"), this::emitHeartbeats);
+        scope.startThread(context.formatThreadName("heartbeat"), () -> emitHeartbeats(log));
         StreamOpener streamOpener = new StreamOpener(context, scope, log, control);
         opener = streamOpener;
         StreamOpener.Start start = streamOpener.openStream(isSlotUndecodable);
@@ -199,10 +199,10 @@ public final class SourceSession {
     }
 
     /** This connection has a short timeout, and also detects the loss of those that have none. */
-    private void emitHeartbeats() throws SQLException, InterruptedException {
+    private void emitHeartbeats(LogWriter log) throws SQLException, InterruptedException {
         SourceConnection connection = connect(Purpose.HEARTBEAT);
         HeartbeatEmitter emitter = new HeartbeatEmitter(
-                connection, context.slot(), context.options().heartbeatIntervalMicros() * 1000);
+                connection, context.slot(), context.options().heartbeatIntervalMicros() * 1000, log.serverClock);
         while (true) {
             if (streamOpened.await(CONNECTION_POLL_NANOS, TimeUnit.NANOSECONDS)) {
                 emitter.emitHeartbeats(CONNECTION_POLL_NANOS);

@@ -14,18 +14,34 @@ public final class HeartbeatEmitter {
     /** Below the log's limit, so that the error names the source's clock. */
     private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(4);
 
+    /** The first round trips of a connection are slow, which would look like skew. */
+    private static final int INITIAL_SAMPLE_COUNT = 4;
+
     private final SourceConnection connection;
+    private final ServerClock clock;
     private final long intervalNanos;
 
-    public HeartbeatEmitter(SourceConnection connection, ReplicationSlot slot, long intervalNanos) throws SQLException {
+    public HeartbeatEmitter(SourceConnection connection, ReplicationSlot slot, long intervalNanos, ServerClock clock)
+            throws SQLException {
+        this.clock = clock;
         this.connection = connection;
         this.intervalNanos = intervalNanos;
         // A WAL sender reads only flushed WAL. Before version 17 only a commit flushes, which costs a transaction id.
         String arguments = connection.getMajorVersion() >= 17 ? "false, %s, true" : "true, %s";
         // The prefix is a secret, and other roles can see the text of a statement.
         connection.queryText("SELECT set_config('livemirror.prefix', ?, false)", slot.heartbeatPrefix());
-        connection.execute("PREPARE heartbeat AS SELECT pg_logical_emit_message("
+        connection.execute("PREPARE heartbeat AS SELECT " + MICROSECONDS + ", pg_logical_emit_message("
                 + arguments.formatted("current_setting('livemirror.prefix'), " + MICROSECONDS) + ")");
+        for (int count = 0; count < INITIAL_SAMPLE_COUNT; count++) {
+            sampleClock("SELECT " + MICROSECONDS);
+        }
+    }
+
+    /** Runs {@code sql}, whose first value is the server's time. */
+    private void sampleClock(String sql) throws SQLException {
+        long sentMicros = System.nanoTime() / 1000;
+        long serverMicros = Long.parseLong(connection.queryText(sql));
+        clock.addSample(sentMicros, serverMicros, System.nanoTime() / 1000);
     }
 
     public static long readClockMicros(SourceConnection connection) throws SQLException {
@@ -46,7 +62,7 @@ public final class HeartbeatEmitter {
     /** Runs for at least {@code durationNanos}, and returns when the next heartbeat is due. */
     public void emitHeartbeats(long durationNanos) throws SQLException {
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < durationNanos; ) {
-            connection.execute("EXECUTE heartbeat");
+            sampleClock("EXECUTE heartbeat");
             // The snapshot is the oldest heartbeat of all sources, so they all write theirs at the same times.
             LockSupport.parkNanos(intervalNanos - Clock.SYSTEM.getWallMicros() * 1000 % intervalNanos);
         }
