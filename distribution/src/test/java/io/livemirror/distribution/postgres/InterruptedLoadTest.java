@@ -1,11 +1,13 @@
 package io.livemirror.distribution.postgres;
 
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +54,24 @@ class InterruptedLoadTest extends MirrorTestBase {
         assertThat(interruptionCount).isPositive();
         assertEqualNow(shard, "TABLE item");
         assertThat(queryStatus(shard, "anomaly_count")).isEqualTo("0");
+    }
+
+    @Test
+    void loadEndsWhileRowsWithLargeValuesMoveIntoItsSavedChunks() throws Exception {
+        shard.execute("""
+                CREATE TABLE item (id int PRIMARY KEY, body text); ALTER TABLE item ALTER body SET STORAGE EXTERNAL;
+                INSERT INTO item SELECT n, repeat('x', 3000) FROM generate_series(1, %d) n""".formatted(ROW_COUNT));
+        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 200)");
+        try (Connection writer = shard.connect()) {
+            waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).containsPattern(", [1-9]\\d* rows"));
+            Sql.execute(writer, "SELECT pg_terminate_backend(pid, 10000) FROM pg_locks WHERE locktype = 'advisory'");
+            waitUntil(() -> {
+                Sql.execute(
+                        writer, "UPDATE item SET id = id - " + ROW_COUNT + " WHERE id = (SELECT max(id) FROM item)");
+                assertThat(isLoaded()).isTrue();
+            });
+        }
+        assertEqualNow(shard, "SELECT id, md5(body) FROM item");
     }
 
     private static boolean isLoaded() throws Exception {

@@ -173,7 +173,9 @@ final class SubqueryRestriction {
         List<Expression> selected = selectConjuncts(links, selector);
         return links.stream().anyMatch(this::isEquality)
                         && selected.stream().noneMatch(this::isEquality)
-                        && selected.size() != 1
+                        && !(selected.size() == 1
+                                && selected.getFirst() instanceof Comparison inequality
+                                && isOriented(inequality))
                 ? List.of()
                 : selected;
     }

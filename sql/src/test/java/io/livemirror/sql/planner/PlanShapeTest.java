@@ -97,6 +97,20 @@ class PlanShapeTest {
     }
 
     @Test
+    void subqueryWithAComputedKeyGetsNoJoinWithoutAKey() {
+        catalog.sourceCount = 1;
+        String query = """
+                SELECT count(*) FROM parcel p WHERE EXISTS (SELECT FROM orders o
+                    WHERE o.order_id + 1 = p.order_id AND (o.customer_id = p.parcel_id OR o.order_id = p.hub_id))""";
+
+        PlanNodes.visitNodes(catalog.planQuery(query).plan(), node -> {
+            if (node instanceof PlanNode.Join join && !formatShape(join).contains("Limit(")) {
+                assertThat(join.keys()).isNotEmpty();
+            }
+        });
+    }
+
+    @Test
     void pushesLikeIntoAViewOfAJoin() {
         String pairs = "SELECT status FROM parcel JOIN orders USING (order_id)";
         catalog.addView("pairs", pairs, "status");

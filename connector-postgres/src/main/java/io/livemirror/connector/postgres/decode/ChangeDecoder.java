@@ -13,6 +13,9 @@ import java.util.function.Predicate;
  * (https://www.postgresql.org/docs/current/protocol-logicalrep-message-formats.html).
  */
 public final class ChangeDecoder {
+    public static final String INCOMPLETE_ROW_MESSAGE =
+            "a row entered the row filter without its large values, or the loaded part of its table; set REPLICA IDENTITY FULL";
+
     private final RowConverter converter;
     private final TextTuple oldTuple;
     private final TextTuple newTuple;
@@ -116,9 +119,7 @@ public final class ChangeDecoder {
     private void requireCompleteTuple() {
         for (int length : newTuple.lengths) {
             if (length == TextTuple.UNCHANGED) {
-                throw new LivemirrorException(
-                        SqlState.DATA_EXCEPTION,
-                        "a row entered the row filter without its large values, or the loaded part of its table; set REPLICA IDENTITY FULL");
+                throw new LivemirrorException(SqlState.DATA_EXCEPTION, INCOMPLETE_ROW_MESSAGE);
             }
         }
     }

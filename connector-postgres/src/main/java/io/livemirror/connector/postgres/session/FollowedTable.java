@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.decode.ChangeDecoder;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.core.schema.TableSchema;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,9 @@ final class FollowedTable {
     /** Whether a load has lost its connection, and none has completed since. */
     boolean isInterrupted;
 
+    /** Whether a row has lacked its large values since the last load. A load without chunks has them under the old key. */
+    boolean requiresWholeLoad;
+
     private long retryDelayNanos;
     private long retryNanos = System.nanoTime();
 
@@ -57,6 +61,7 @@ final class FollowedTable {
     /** Each further failure doubles the delay, because a load reads the whole table. */
     void recordFailure(String message) {
         failure = message;
+        requiresWholeLoad |= message.contains(ChangeDecoder.INCOMPLETE_ROW_MESSAGE);
         retryDelayNanos = Math.clamp(retryDelayNanos * 2, FIRST_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
         retryNanos = System.nanoTime() + retryDelayNanos;
     }

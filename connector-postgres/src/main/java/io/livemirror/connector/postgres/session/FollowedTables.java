@@ -440,6 +440,7 @@ final class FollowedTables {
         log.getTransaction().endLoad(schema);
         table.load = null;
         table.isInterrupted = false;
+        table.requiresWholeLoad = false;
         interruptionCount = 0;
         setPrefix(table, null);
         table.clearFailure();

@@ -74,6 +74,7 @@ final class TableLoad {
         savedKey = table.prefix == null ? List.of() : table.prefix.lastKey;
         isChunked = table.prefix != null
                 || ((table.isInterrupted || tables.isResumingLoad())
+                        && !table.requiresWholeLoad
                         && KeyOrder.isSupported(source)
                         && context.hasFeatureLevel2());
         schema = Objects.requireNonNull(table.schema);
