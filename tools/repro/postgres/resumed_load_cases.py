@@ -34,8 +34,7 @@ def start_resumed_load(context: Context, is_control: bool, *statements: str, pub
 
     wait_until(lambda: has_phase("copying"), "table t is being copied", 60)
     if not is_control:
-        context.execute_sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
-                            "WHERE datname = current_database() AND pid <> pg_backend_pid()")
+        context.execute_sql("SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory'")
         wait_until(lambda: not has_phase("copying") or has_phase("copying in chunks"), "the load has stopped")
         wait_until(lambda: has_phase("copying"), "the load has resumed")
     time.sleep(1)
