@@ -1,12 +1,9 @@
 package io.livemirror.distribution.postgres;
 
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.livemirror.connector.postgres.source.LockWatchdog;
-import io.livemirror.connector.postgres.source.SessionConnections;
-import io.livemirror.connector.postgres.source.SourceConnection;
-import io.livemirror.connector.postgres.source.SourceServer;
-import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,23 +18,19 @@ class SourcePrivilegeTest extends MirrorTestBase {
         shard.execute(
                 "CREATE TABLE item (id int PRIMARY KEY, body text); INSERT INTO item VALUES (0)",
                 "CREATE ROLE %s LOGIN REPLICATION PASSWORD 'secret' IN ROLE pg_read_all_data".formatted(shard.name()));
-        createStatement = replaceRole(shard.formatCreateSource());
+        createStatement = shard.formatCreateSource().replace("//postgres:", "//" + shard.name() + ":");
     }
 
     @Test
     void loadWithoutPgSleepCompletesAndYieldsToDdl() throws Exception {
-        shard.execute("REVOKE EXECUTE ON FUNCTION pg_sleep FROM PUBLIC");
-        cluster.execute(createStatement);
+        shard.execute(
+                "REVOKE EXECUTE ON FUNCTION pg_sleep FROM PUBLIC",
+                "INSERT INTO item SELECT id, repeat('x', 1000) FROM generate_series(1, 50000) id");
+        cluster.execute(createStatement + " WITH (load_rows_per_second = 100)");
+        waitUntil(() -> assertThat(shard.queryRows("SELECT 1 FROM pg_stat_progress_copy"))
+                .isNotEmpty());
+        shard.execute("SET lock_timeout = '1min'; TRUNCATE item; INSERT INTO item VALUES (1)");
         assertEqualAfterLoad(shard, "TABLE item");
-
-        // A load holds its lock only for a chunk, so this reader represents a slow one.
-        SessionConnections connections = new SessionConnections(new SourceServer(replaceRole(shard.formatUrl())));
-        try (SourceConnection reader = connections.connect(SourceServer.Purpose.BULK);
-                LockWatchdog _ = LockWatchdog.start(connections, reader, 1)) {
-            reader.execute("BEGIN; TABLE public.item");
-            shard.execute("SET lock_timeout = '1min'; TRUNCATE item");
-            assertThatThrownBy(() -> reader.execute("SELECT 1")).isInstanceOf(SQLException.class);
-        }
     }
 
     @ParameterizedTest
@@ -51,10 +44,6 @@ class SourcePrivilegeTest extends MirrorTestBase {
     void checkRefusesADefaultRoleWithoutReplication() throws Exception {
         shard.execute("ALTER ROLE %s SET role = pg_read_all_data".formatted(shard.name()));
         assertRemedyWorks("ALTER ROLE %1$s IN DATABASE %1$s SET role = none".formatted(shard.name()));
-    }
-
-    private String replaceRole(String textWithUrl) {
-        return textWithUrl.replace("//postgres:", "//" + shard.name() + ":");
     }
 
     private void assertRemedyWorks(String remedy) throws Exception {
