@@ -49,3 +49,13 @@ The first command again. It adds the comparison of the members' copies (A19), th
 | Lag p50 (ms) | 10.9, 9.5, 9.5 | 9.8, 9.8, 10.1 |
 | Lag p99 (ms) | 29.6, 28.9, 18.6 | 26.6, 19.0, 22.2 |
 | CPU seconds per million changes | 4.15, 3.84, 3.53 | 3.89, 3.68, 4.11 |
+
+## Default workload, at 70b88850
+
+The first command again. All six runs passed.
+
+| Figure | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Lag p50 (ms) | 10.0, 9.7, 9.8 | 9.6, 10.0, 9.7 |
+| Lag p99 (ms) | 25.3, 18.1, 19.8 | 19.3, 19.3, 18.4 |
+| CPU seconds per million changes | 4.16, 3.75, 3.78 | 3.73, 3.81, 3.61 |
