@@ -1,7 +1,11 @@
 package io.livemirror.server.backup;
 
 import io.livemirror.cluster.backup.BackupManifest;
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
@@ -13,14 +17,59 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the backup to restore from a store, which several clusters can share. */
 record BackupChooser(BackupStore backups) {
-    /** The backups of one incarnation. {@code cutMicros} is that of the newest. */
+    /** The backups of one incarnation. {@code manifest} is that of the newest. */
     private record Series(
-            String clusterId, String incarnationId, String oldestName, String newestName, long cutMicros) {
+            String clusterId, String incarnationId, String oldestName, String newestName, BackupManifest manifest) {
         /** A restored cluster has replaced {@code other} only if it is not behind, and they were not backed up side by side. */
-        boolean supersedes(Series other) {
+        boolean supersedes(Series other) throws IOException {
             return clusterId.equals(other.clusterId)
-                    && cutMicros >= other.cutMicros
-                    && (incarnationId.equals(clusterId) || oldestName.compareTo(other.newestName) > 0);
+                    && manifest.cutMicros() >= other.manifest.cutMicros()
+                    && (isOriginal() || oldestName.compareTo(other.newestName) > 0)
+                    && containsChanges(other);
+        }
+
+        private boolean isOriginal() {
+            return incarnationId.equals(clusterId);
+        }
+
+        /** A silent source fixes the cut, while the definitions and the other sources' checkpoints advance. */
+        private boolean containsChanges(Series other) throws IOException {
+            Catalog catalog = CatalogStore.decodeCatalog(manifest.catalog(), newestName);
+            Catalog otherCatalog = CatalogStore.decodeCatalog(other.manifest.catalog(), other.newestName);
+            for (SourceDefinition otherSource : otherCatalog.sources().values()) {
+                SourceProgress otherProgress = other.getProgress(otherSource);
+                // After the restore, each cluster can give an id or a name to another source.
+                SourceDefinition source = catalog.findSource(otherSource.name());
+                boolean isContained = (source == null || source.id() != otherSource.id())
+                        ? manifest.cutMicros() >= otherProgress.commitMicros()
+                        : containsTransactions(source, otherProgress);
+                if (!isContained) {
+                    return false;
+                }
+            }
+            return isOriginal()
+                    || manifest.cutMicros() > other.manifest.cutMicros()
+                    || catalog.definitionVersion() >= otherCatalog.definitionVersion();
+        }
+
+        private boolean containsTransactions(SourceDefinition source, SourceProgress otherProgress) {
+            SourceProgress progress = getProgress(source);
+            boolean hasLaterWatermark = progress.watermarkMicros() >= otherProgress.commitMicros();
+            if (progress.sequence() >= otherProgress.sequence()) {
+                return hasLaterWatermark || progress.commitMicros() >= otherProgress.commitMicros();
+            }
+            // A drill can add transactions of its own, and each cluster's connector assigns its own sequences.
+            return hasLaterWatermark && (isOriginal() || source.origin() != null);
+        }
+
+        private SourceProgress getProgress(SourceDefinition source) {
+            return manifest.sources().stream()
+                    .filter(cut -> cut.sourceId() == source.id())
+                    .map(cut -> SourceEntryCodec.decodeSnapshot(cut.snapshot())
+                            .state()
+                            .progress())
+                    .findFirst()
+                    .orElse(SourceProgress.INITIAL);
         }
     }
 
@@ -60,12 +109,15 @@ record BackupChooser(BackupStore backups) {
                                 manifest.incarnationId(),
                                 earlier == null ? name : earlier.oldestName,
                                 name,
-                                manifest.cutMicros()));
+                                manifest));
             }
         }
         List<Series> series = List.copyOf(seriesById.values());
-        if (series.size() > 1
-                && !series.subList(0, series.size() - 1).stream().allMatch(series.getLast()::supersedes)) {
+        boolean isAmbiguous = false;
+        for (int index = 0; index < series.size() - 1; index++) {
+            isAmbiguous |= !series.getLast().supersedes(series.get(index));
+        }
+        if (isAmbiguous) {
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     series.stream()
