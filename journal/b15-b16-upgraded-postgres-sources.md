@@ -15,10 +15,7 @@ A new type keeps the stored text, and comparisons assume that it is canonical. A
 - If the server has restarted since the watermark and its slot is behind the saved position, `StreamOpener` streams from the slot, and requires a commit or
   a logical message that ends exactly there, with no commit after the watermark. An error for every restart would have refused healthy upgrades.
 
-## Not fixed
-
-A column whose PostgreSQL sources were all finished under 0.2.0 stays text (tools/repro/postgres/finished_source_keeps_text_semantics.py). That release deleted the
-connector's state and the slot at `FINISH`, so nothing tells such a column from real text.
+b15-finished-source-types.md covers a column whose sources had all finished.
 
 ## Tests and cost
 

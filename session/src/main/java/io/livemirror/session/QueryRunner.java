@@ -293,6 +293,7 @@ final class QueryRunner {
                 state.settings.getValue(Settings.QUERY_MEMORY_LIMIT),
                 state.activity.getProcessId(),
                 isAnalyzed);
+        state.service.environment.connectors().checkQuery(request);
         return state.service.environment.gateway().startQuery(request);
     }
 

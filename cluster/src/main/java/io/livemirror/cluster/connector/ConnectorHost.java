@@ -3,6 +3,7 @@ package io.livemirror.cluster.connector;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.SourceOrigin;
+import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
@@ -83,6 +84,11 @@ public final class ConnectorHost implements AutoCloseable {
         return connector;
     }
 
+    /** See {@link SourceConnector#checkQuery}. */
+    public void checkQuery(QueryRequest request) {
+        connectorsByName.values().forEach(connector -> connector.checkQuery(request));
+    }
+
     public SourceCleanup getCleanup() {
         return cleanup;
     }
@@ -105,6 +111,7 @@ public final class ConnectorHost implements AutoCloseable {
         cleanupExecutor.shutdown();
         followedById.values().forEach(followed -> followed.follower.stopFollowing());
         followedById.clear();
+        connectorsByName.values().forEach(SourceConnector::stopConnector);
     }
 
     private synchronized void updateFollowers(Catalog catalog) {

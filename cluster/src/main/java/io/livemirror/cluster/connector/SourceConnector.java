@@ -1,6 +1,7 @@
 package io.livemirror.cluster.connector;
 
 import io.livemirror.cluster.catalog.SourceOrigin;
+import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.time.Clock;
 import java.util.List;
@@ -44,4 +45,10 @@ public interface SourceConnector {
 
     /** Returns an imperative clause that tells an operator how to remove the subscription of {@code origin}. */
     String formatReleaseAdvice(int sourceId, SourceOrigin origin);
+
+    /** Can delay, restart or refuse a session's query whose definitions the connector has yet to upgrade. */
+    default void checkQuery(QueryRequest request) {}
+
+    /** Ends any background work as the node stops. It must not block or throw. */
+    default void stopConnector() {}
 }

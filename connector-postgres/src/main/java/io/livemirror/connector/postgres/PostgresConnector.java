@@ -8,9 +8,12 @@ import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.cluster.connector.SourceFollower;
+import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;
+import io.livemirror.connector.postgres.schema.TextColumnMigration;
 import io.livemirror.connector.postgres.session.ConnectorContext;
+import io.livemirror.connector.postgres.session.FinishedTextMigration;
 import io.livemirror.connector.postgres.session.MirrorReader;
 import io.livemirror.connector.postgres.session.PostgresSourceOptions;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
@@ -38,11 +41,23 @@ final class PostgresConnector implements SourceConnector {
     private final ConnectorServices services;
     private final CatalogService catalogs;
     private final MirrorReader mirror;
+    private final FinishedTextMigration textMigration;
 
     PostgresConnector(ConnectorServices services) {
         this.services = services;
         catalogs = services.catalogs();
         mirror = new MirrorReader(services.queries(), catalogs);
+        textMigration = new FinishedTextMigration(services, mirror, PostgresConnectorFactory.NAME);
+    }
+
+    @Override
+    public void checkQuery(QueryRequest request) {
+        textMigration.checkQuery(request);
+    }
+
+    @Override
+    public void stopConnector() {
+        textMigration.close();
     }
 
     @Override
@@ -148,7 +163,12 @@ final class PostgresConnector implements SourceConnector {
             return;
         }
         try {
-            new MappingStore(services.objectStore(), sourceId).deleteStatesBefore(Long.MAX_VALUE);
+            MappingStore store = new MappingStore(services.objectStore(), sourceId);
+            MappingState state = current == null ? null : store.findNewestState();
+            if (state != null) {
+                catalogs.update(editor -> TextColumnMigration.markFinishedColumns(state, editor));
+            }
+            store.deleteStatesBefore(Long.MAX_VALUE);
         } catch (IOException exception) {
             throw new LivemirrorException(
                     SqlState.IO_ERROR, "cannot delete the source's state: " + exception, exception);

@@ -163,8 +163,13 @@ public record DataType(
         if (kind == TypeKind.OPAQUE) {
             throw new LivemirrorException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "%s is not supported for type %s, which can only be selected, tested for NULL and cast to text"
-                            .formatted(operation, formatName()));
+                    "%s is not supported for type %s, which can only be selected, tested for NULL and cast to text%s"
+                            .formatted(
+                                    operation,
+                                    formatName(),
+                                    OpaqueType.isUnknown(this)
+                                            ? "; if the column is text on its source, run ALTER TABLE ... ALTER COLUMN ... TYPE text, and otherwise create a source that publishes its table, which can be empty"
+                                            : ""));
         }
     }
 

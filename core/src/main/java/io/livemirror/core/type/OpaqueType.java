@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
  * @param composite whether a value is a row, for which IS NULL tests each field
  */
 public record OpaqueType(String schemaName, String name, String sqlName, boolean composite) implements NamedType {
+    private static final String UNKNOWN_PREFIX = "unknown ";
     private static final Set<String> TIMESTAMPTZ_RANGE_NAMES =
             Set.of("tstzrange", "tstzmultirange", "_tstzrange", "_tstzmultirange");
     private static final Pattern UTC_TIMESTAMP = Pattern.compile("\\d{4,}-\\d\\d-\\d\\d [\\d:.]+\\+00( BC)?");
@@ -33,6 +34,17 @@ public record OpaqueType(String schemaName, String name, String sqlName, boolean
     /** Returns an opaque type that is not one of the source's own, with {@code description} as its name. */
     public static DataType createUnnamed(String description) {
         return new OpaqueType("pg_catalog", description, description, false).toType();
+    }
+
+    /** Returns the type of a column that a release before 0.3.0 mirrored as text, which may be its own type. */
+    public static DataType createUnknown(String cause) {
+        return createUnnamed(UNKNOWN_PREFIX + cause);
+    }
+
+    public static boolean isUnknown(DataType type) {
+        return type.details() instanceof OpaqueType opaque
+                && opaque.schemaName.equals("pg_catalog")
+                && opaque.name.startsWith(UNKNOWN_PREFIX);
     }
 
     public DataType toType() {

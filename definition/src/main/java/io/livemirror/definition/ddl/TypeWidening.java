@@ -1,6 +1,7 @@
 package io.livemirror.definition.ddl;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.OpaqueType;
 import io.livemirror.core.type.TypeKind;
 import java.util.stream.Stream;
 
@@ -25,6 +26,7 @@ public final class TypeWidening {
                     && keepsText(from.getElementType(), to.getElementType());
         }
         return from.equals(to)
+                || (OpaqueType.isUnknown(from) && to.kind() == TypeKind.TEXT)
                 || Stream.of(from, to).allMatch(type -> type.kind().isString() || type.equals(type.getStoredType()));
     }
 

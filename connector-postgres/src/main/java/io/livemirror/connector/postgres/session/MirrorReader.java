@@ -86,6 +86,19 @@ public final class MirrorReader {
         return !batches.isEmpty();
     }
 
+    /** Returns whether the column is not NULL in one of the source's rows. */
+    boolean hasValues(TableSchema table, String sourceName, int columnId) {
+        List<Batch> batches = new ArrayList<>();
+        readRows(
+                table,
+                sourceName,
+                "1",
+                "WHERE " + Purge.formatColumnName(columnId) + " IS NOT NULL LIMIT 1",
+                SnapshotOptions.NO_MIN_TIMESTAMP,
+                (_, batch) -> batches.add(batch));
+        return !batches.isEmpty();
+    }
+
     /** See {@link PushedBindings.ValueCounter}. It returns nothing if the source cannot be read. */
     Map<Integer, Long> countValues(TableSchema table, String sourceName, int unfilledColumnId) {
         String items = table.columns().stream()

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the types of a source's columns to the types that mirror them. An instance serves one reading of the catalog. */
@@ -52,6 +53,28 @@ public final class SourceTypes {
 
     public SourceTypes(SourceConnection connection) {
         this.connection = connection;
+    }
+
+    /** Returns the type of each column of the database's tables, by the names of its schema, its table and itself. */
+    public static Map<List<String>, DataType> readColumnTypes(SourceConnection connection) throws SQLException {
+        SourceTypes types = new SourceTypes(connection);
+        String query = """
+                SELECT nspname, relname, attname, atttypid::int4, atttypmod, attcollation::int4
+                FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
+                WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped""";
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        try {
+            return connection
+                    .queryRows(
+                            query,
+                            row -> Map.entry(
+                                    List.of(row.getString(1), row.getString(2), row.getString(3)),
+                                    types.mapType(row.getInt(4), row.getInt(5), row.getInt(6))))
+                    .stream()
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        } finally {
+            connection.execute("ROLLBACK");
+        }
     }
 
     /** Takes a column's {@code atttypid} or its base type, the modifier of that type, and {@code attcollation}. */
