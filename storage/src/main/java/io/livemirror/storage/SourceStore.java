@@ -145,6 +145,12 @@ public interface SourceStore extends AutoCloseable {
      */
     void enableDeferral();
 
+    /**
+     * Lets a file span frequent truncations, and a manifest omit old dropped tables. Release 0.3.0 would misread both.
+     * Thread-safe.
+     */
+    void enableFeatureLevel2();
+
     /** Reports damage that was found without this store. Thread-safe. */
     void recordDamage(UnreadableFileException error);
 

@@ -53,6 +53,18 @@ class MetadataBudgetTest extends ReplicaPairTest {
     }
 
     @Test
+    void dropsEmptyTablesWithoutAllocatingStores() {
+        IntStream.range(2, 100)
+                .forEach(tableId -> source.defineTable(TestSchemas.createSchema(tableId, DataType.BIGINT)));
+        IntStream.range(2, 100).forEach(source::dropTable);
+
+        replica.finishWork(Duration.ZERO);
+
+        assertThat(budget.getUsedBytes()).isZero();
+        assertThat(replica.getStore().getTableStatistics()).hasSize(1);
+    }
+
+    @Test
     void failsReplayAndRestoresUntilTheReplicaFits() {
         int endTableId = 42;
         for (int tableId = 2; tableId < endTableId; tableId++) {

@@ -49,6 +49,7 @@ class ModelBasedTest {
     private RandomChanges changes;
     private boolean isHorizonStalled;
     private int prefetchDistance;
+    private boolean truncatesOften;
 
     private record HeldPin(SnapshotPin pin, List<TableSchema> schemas) {}
 
@@ -61,6 +62,7 @@ class ModelBasedTest {
     void matchesOracleAtEveryReadableSnapshot(long seed) {
         random = new Random(seed);
         changes = new RandomChanges(source, random);
+        changes.truncatesOften = truncatesOften;
         for (int index = 0; index < 2; index++) {
             replicas.add(new TestReplica(source, createConfiguration(index), objectStore, clock));
         }
@@ -79,6 +81,14 @@ class ModelBasedTest {
         matchesOracleAtEveryReadableSnapshot(seed);
     }
 
+    /** Each store learns the feature level at another time, so the replicas' floors differ. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void matchesOracleWithFrequentTruncations(long seed) {
+        truncatesOften = true;
+        matchesOracleAtEveryReadableSnapshot(seed);
+    }
+
     private StorageConfiguration createConfiguration(int index) {
         long memoryLimitBytes = random.nextBoolean() ? 64 << 20 : 20_000 + random.nextInt(150_000);
         return new StorageConfiguration(
@@ -93,6 +103,9 @@ class ModelBasedTest {
     }
 
     private void runStep(TestReplica replica) {
+        if (truncatesOften && random.nextInt(200) == 0) {
+            replica.getStore().enableFeatureLevel2();
+        }
         int choice = random.nextInt(1000);
         if (choice < 150) {
             changes.writeTransaction();

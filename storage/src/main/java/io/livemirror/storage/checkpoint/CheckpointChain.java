@@ -10,10 +10,12 @@ import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ final class CheckpointChain {
 
     private final List<ObjectName> deletionNames = new ArrayList<>();
     private final List<ObjectName> listingNames = new ArrayList<>();
+    /** For each dropped table that a listing has, the number of the first object after its drop. */
+    private final Map<Integer, Long> dropNumbersByTableId = new HashMap<>();
+
     private NavigableMap<Integer, ListedTable> tablesById = new TreeMap<>();
 
     /** The objects have every deletion up to it. Empty before the first checkpoint, which is a whole base. */
@@ -74,6 +79,11 @@ final class CheckpointChain {
         return listingNames;
     }
 
+    /** Returns the dropped tables that the listings still have. */
+    Set<Integer> getDroppedTableIds() {
+        return dropNumbersByTableId.keySet();
+    }
+
     /** Uploads the objects of a cut whose flushes have been prepared. */
     void appendCut(
             List<TableCut> cuts,
@@ -87,6 +97,7 @@ final class CheckpointChain {
             incrementBytes = 0;
             incrementCount = 0;
         }
+        long firstObjectNumber = term.getNextNumber();
         Map<Integer, ListedTable> previousTables = tablesById;
         tablesById = new TreeMap<>();
         List<Listing.Entry> entries = new ArrayList<>();
@@ -98,6 +109,9 @@ final class CheckpointChain {
                 addTable(table, previousTables, entries);
             }
             emptyTables.forEach(schema -> addTable(ListedTable.createEmpty(schema), previousTables, entries));
+            previousTables.keySet().stream()
+                    .filter(tableId -> !tablesById.containsKey(tableId))
+                    .forEach(tableId -> dropNumbersByTableId.put(tableId, firstObjectNumber));
             long byteCount = output.getPosition()
                     + entries.stream().mapToLong(Listing.Entry::estimateBytes).sum();
             incrementBytes += byteCount;
@@ -169,5 +183,6 @@ final class CheckpointChain {
         incompleteBase = null;
         deletionNames.removeIf(name -> name.number() < base.firstObjectNumber);
         listingNames.removeIf(name -> name.number() < base.firstObjectNumber);
+        dropNumbersByTableId.values().removeIf(number -> number <= base.firstObjectNumber);
     }
 }

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Captures a cut when it is created, and then flushes its write buffers and uploads its deletions and its manifest. */
@@ -97,7 +98,10 @@ final class CheckpointTask implements Task {
                 firstRetainedNumber,
                 chain.getDeletionNames(),
                 chain.getListingNames(),
-                droppedTableIds,
+                Stream.concat(droppedTableIds.stream(), chain.getDroppedTableIds().stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
                 List.of(),
                 deferrals);
         name = objects.uploadJson(manifest, manifest.chooseFormatVersion(), term, ObjectName.Kind.CHECKPOINT);

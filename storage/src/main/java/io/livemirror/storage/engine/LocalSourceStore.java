@@ -226,6 +226,13 @@ final class LocalSourceStore implements SourceStore {
     }
 
     @Override
+    public void enableFeatureLevel2() {
+        if (!context.hasFeatureLevel2().get()) {
+            context.hasFeatureLevel2().set(true);
+        }
+    }
+
+    @Override
     public void enableDeferral() {
         deferredChanges.enableDeferral();
     }

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The storage of a node. It starts no worker thread: its callers replay, and its executor does the background work. */
@@ -106,8 +107,8 @@ public final class LocalStorageEngine implements StorageEngine {
             int sourceId, @Nullable String checkpointName, StoreListener listener, boolean withIndex)
             throws IOException {
         SourceObjects objects = createObjects(sourceId);
-        SourceContext context =
-                new SourceContext(sourceId, configuration, clock, budget, objects, new SnapshotRegistry());
+        SourceContext context = new SourceContext(
+                sourceId, configuration, clock, budget, objects, new SnapshotRegistry(), new AtomicBoolean());
         DiskActivity diskActivity = new DiskActivity(disk);
         LocalSourceStore store = new LocalSourceStore(
                 context,

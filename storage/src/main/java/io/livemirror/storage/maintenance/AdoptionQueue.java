@@ -56,7 +56,9 @@ public final class AdoptionQueue {
             List<RowGroup> sources = findSources(object);
             if (!needsFile(table.getVersion(), object)) {
                 iterator.remove();
-            } else if (isReadable(object) && sources.stream().noneMatch(RowGroup::isReserved)) {
+            } else if (isReadable(object)
+                    && !spansTruncatedGroup(object, sources)
+                    && sources.stream().noneMatch(RowGroup::isReserved)) {
                 iterator.remove();
                 return new FileAdoptionTask(context, table, sources, object);
             }
@@ -79,6 +81,14 @@ public final class AdoptionQueue {
 
     private boolean isReadable(RangeObject object) {
         return object.timestamp() <= context.snapshots().getHorizon();
+    }
+
+    /**
+     * The uploader may have deleted rows where this replica has raised the floor. Their bits are still set here, so the file
+     * waits until their row groups have been removed.
+     */
+    private boolean spansTruncatedGroup(RangeObject object, List<RowGroup> sources) {
+        return table.getVersion().findNextFloor(sources.getFirst().getEndRowId() - 1) < object.endRowId();
     }
 
     private List<RowGroup> findSources(RangeObject object) {

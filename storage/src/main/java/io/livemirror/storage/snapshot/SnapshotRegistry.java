@@ -1,9 +1,12 @@
 package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.SourceStore;
-import java.util.Collections;
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +18,24 @@ import org.jspecify.annotations.Nullable;
  * reads the pins. So either the replay thread sees the pin and keeps what it needs, or the reader sees the change.
  */
 public final class SnapshotRegistry {
+    private static final int NO_TABLE_ID = -1;
+
     private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
     private final RetiredParts retiredParts = new RetiredParts();
     private final Map<Integer, TableCorruption> corruptionsByTableId = new ConcurrentHashMap<>();
     private final Map<Integer, String> pastCorruptionsByTableId = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> slotsByTableId = new ConcurrentHashMap<>();
-    /** The number of the first version without each dropped table. */
+    private final Queue<Integer> freeSlots = new ArrayDeque<>();
+    private final Set<Integer> definedTableIds = ConcurrentHashMap.newKeySet();
+    /** The number of the first version without each dropped table, until {@link #pruneDroppedTables}. */
     private final Map<Integer, Long> dropVersionsByTableId = new ConcurrentHashMap<>();
 
     private volatile SourceVersion version = SourceVersion.INITIAL;
     private volatile long watermark = SourceStore.NO_TIMESTAMP;
     private volatile long horizon = SourceStore.NO_TIMESTAMP;
     private volatile boolean isClosed;
+    /** A log defines tables in the order of their ids, so each undefined table up to this one has been dropped. */
+    private volatile int maxDroppedTableId = NO_TABLE_ID;
 
     public long getWatermark() {
         return watermark;
@@ -77,12 +86,42 @@ public final class SnapshotRegistry {
         return retiredParts;
     }
 
+    /** Returns the ids that have not been pruned, and the highest one. */
     public Set<Integer> getDroppedTableIds() {
-        return Collections.unmodifiableSet(dropVersionsByTableId.keySet());
+        Set<Integer> tableIds = new HashSet<>(dropVersionsByTableId.keySet());
+        if (maxDroppedTableId != NO_TABLE_ID) {
+            tableIds.add(maxDroppedTableId);
+        }
+        return tableIds;
     }
 
     boolean isDropped(SourceVersion pinned, int tableId) {
-        return dropVersionsByTableId.getOrDefault(tableId, Long.MAX_VALUE) <= pinned.number;
+        // Read first: a table gets its drop version before it leaves this set.
+        if (tableId > maxDroppedTableId || definedTableIds.contains(tableId)) {
+            return false;
+        }
+        return dropVersionsByTableId.getOrDefault(tableId, 0L) <= pinned.number;
+    }
+
+    /** Records that a table is defined. It is empty until its first version is published. */
+    public void registerTable(int tableId) {
+        definedTableIds.add(tableId);
+    }
+
+    /** Frees the entries and the slots of the dropped tables that no pin has. For the replay thread. */
+    public void pruneDroppedTables() {
+        if (dropVersionsByTableId.isEmpty()) {
+            return;
+        }
+        long minPinnedNumber =
+                pins.stream().mapToLong(Pin::getVersionNumber).min().orElse(Long.MAX_VALUE);
+        dropVersionsByTableId.forEach((tableId, versionNumber) -> {
+            if (versionNumber <= minPinnedNumber) {
+                pastCorruptionsByTableId.remove(tableId);
+                Optional.ofNullable(slotsByTableId.remove(tableId)).ifPresent(freeSlots::add);
+            }
+        });
+        dropVersionsByTableId.values().removeIf(versionNumber -> versionNumber <= minPinnedNumber);
     }
 
     /** Publishes a new version of a table and returns the number of the source version that has it. */
@@ -93,6 +132,8 @@ public final class SnapshotRegistry {
     /** Publishes the removal of a table and returns the number of the first source version without it. */
     public long publishDrop(int tableId) {
         dropVersionsByTableId.putIfAbsent(tableId, version.number + 1);
+        maxDroppedTableId = Math.max(maxDroppedTableId, tableId);
+        definedTableIds.remove(tableId);
         if (slotsByTableId.containsKey(tableId)) {
             return publishSlot(tableId, null);
         }
@@ -103,7 +144,7 @@ public final class SnapshotRegistry {
 
     private long publishSlot(int tableId, @Nullable TableVersion table) {
         int nextSlot = slotsByTableId.size();
-        int slot = slotsByTableId.computeIfAbsent(tableId, _ -> nextSlot);
+        int slot = slotsByTableId.computeIfAbsent(tableId, _ -> freeSlots.isEmpty() ? nextSlot : freeSlots.remove());
         SourceVersion next = version.createSuccessor(slot, table);
         version = next;
         return next.number;

@@ -5,7 +5,7 @@ import io.livemirror.storage.TableState;
 /**
  * The state of a table from {@code timestamp} until its next epoch.
  *
- * @param floorRowId rows below it have been truncated. No row group spans a floor.
+ * @param floorRowId rows below it have been truncated. A row group that spans a floor has no live row below it.
  */
 public record TableEpoch(long timestamp, long floorRowId, boolean loading, boolean missingData) {
     public static final TableEpoch INITIAL = new TableEpoch(Long.MIN_VALUE, 0, false, false);

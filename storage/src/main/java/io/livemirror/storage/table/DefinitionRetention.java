@@ -19,10 +19,10 @@ final class DefinitionRetention {
     private final Clock clock;
 
     /** When each change was applied, until the leases before it are known. Oldest first. */
-    private final SequencedMap<TableStore, Long> changeNanosByTable = new LinkedHashMap<>();
+    private final SequencedMap<Integer, Long> changeNanosByTable = new LinkedHashMap<>();
 
     /** The newest timestamp that was leased then. Oldest change first. */
-    private final SequencedMap<TableStore, Long> leasedTimestampsByTable = new LinkedHashMap<>();
+    private final SequencedMap<Integer, Long> leasedTimestampsByTable = new LinkedHashMap<>();
 
     private volatile @Nullable LeasedRange leasedRange = LeasedRange.EMPTY;
 
@@ -35,19 +35,19 @@ final class DefinitionRetention {
         leasedRange = range;
     }
 
-    void addTable(TableStore table) {
-        leasedTimestampsByTable.remove(table);
-        changeNanosByTable.putLast(table, clock.getMonotonicNanos());
+    void addTable(int tableId) {
+        leasedTimestampsByTable.remove(tableId);
+        changeNanosByTable.putLast(tableId, clock.getMonotonicNanos());
     }
 
-    void removeTable(TableStore table) {
-        leasedTimestampsByTable.remove(table);
-        changeNanosByTable.remove(table);
+    void removeTable(int tableId) {
+        leasedTimestampsByTable.remove(tableId);
+        changeNanosByTable.remove(tableId);
     }
 
-    /** Removes and returns a table whose earlier definitions no lease needs, or returns null. */
+    /** Removes and returns the id of a table whose earlier definitions no lease needs, or returns null. */
     @Nullable
-    TableStore pollExpiredTable() {
+    Integer pollExpiredTable() {
         LeasedRange range = leasedRange;
         if (range == null) {
             return null;

@@ -5,12 +5,18 @@ import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.snapshot.SnapshotRegistry;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** What the parts of one source's store share. */
+/**
+ * What the parts of one source's store share.
+ *
+ * @param hasFeatureLevel2 whether no replica of release 0.3.0 can read what this store uploads
+ */
 public record SourceContext(
         int sourceId,
         StorageConfiguration configuration,
         Clock clock,
         MemoryBudget budget,
         SourceObjects objects,
-        SnapshotRegistry snapshots) {}
+        SnapshotRegistry snapshots,
+        AtomicBoolean hasFeatureLevel2) {}

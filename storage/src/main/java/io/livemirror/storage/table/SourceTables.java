@@ -31,13 +31,18 @@ public final class SourceTables {
     /** The tables that have had no change. A store takes kilobytes, and most sources write few of many tables. */
     private final Map<Integer, TableSchema> emptySchemasById = new ConcurrentHashMap<>();
 
+    /** Those of the empty tables that remain only for snapshots from before their drop. */
+    private final Set<Integer> droppedEmptyTableIds = ConcurrentHashMap.newKeySet();
+
     private final AtomicLong anomalyCount = new AtomicLong();
     private final AtomicLong fileBytes = new AtomicLong();
     private final List<TableStore> changedTables = new ArrayList<>();
     /** Includes every table that has a write buffer. */
     private final Set<TableStore> bufferedTables = new LinkedHashSet<>();
 
-    private volatile List<TableStore> tables = List.of();
+    /** Null after a change, so that adding or removing many tables copies the list once. */
+    private volatile @Nullable List<TableStore> tables;
+
     private long lastCommitTimestamp = SourceStore.NO_TIMESTAMP;
 
     @SuppressWarnings("UnusedVariable") // See CacheLines.
@@ -56,6 +61,9 @@ public final class SourceTables {
 
     /** Returns null for a table that is undefined or dropped. Thread-safe. */
     public @Nullable TableSchema findSchema(int tableId) {
+        if (droppedEmptyTableIds.contains(tableId)) {
+            return null;
+        }
         // Read first: a table gets its store before it leaves this map.
         TableSchema emptySchema = emptySchemasById.get(tableId);
         TableStore table = tablesById.get(tableId);
@@ -64,7 +72,18 @@ public final class SourceTables {
 
     /** Thread-safe. */
     public List<TableStore> getTables() {
-        return tables;
+        List<TableStore> current = tables;
+        return current != null ? current : copyTableList();
+    }
+
+    private synchronized List<TableStore> copyTableList() {
+        List<TableStore> copy = List.copyOf(tablesById.values());
+        tables = copy;
+        return copy;
+    }
+
+    private synchronized void invalidateTableList() {
+        tables = null;
     }
 
     /** Thread-safe. */
@@ -126,6 +145,7 @@ public final class SourceTables {
             return;
         }
         if (table == null) {
+            context.snapshots().registerTable(schema.id());
             emptySchemasById.put(schema.id(), SchemaInterner.internSchema(schema));
             return;
         }
@@ -152,7 +172,7 @@ public final class SourceTables {
             table = new TableStore(context, schema, fileBytes, this::updateBufferedTables);
             markChanged(table);
             tablesById.put(tableId, table);
-            tables = List.copyOf(tablesById.values());
+            invalidateTableList();
             emptySchemasById.remove(tableId);
         }
         return table;
@@ -168,7 +188,7 @@ public final class SourceTables {
     /** Makes new files keep the schemas of their rows, for as long as a lease from before this call may need them. */
     public void retainDefinitions(TableStore table) {
         table.setRetainsDefinitions(true);
-        retention.addTable(table);
+        retention.addTable(table.getId());
     }
 
     /** Thread-safe. */
@@ -178,8 +198,11 @@ public final class SourceTables {
 
     /** Marks a table as dropped. {@link #expireDefinitions} removes it. */
     public void dropTable(int tableId) {
-        TableStore table = openTable(tableId);
-        if (table == null || context.snapshots().getCorruptions().containsKey(tableId)) {
+        TableStore table = tablesById.get(tableId);
+        if (emptySchemasById.containsKey(tableId)) {
+            droppedEmptyTableIds.add(tableId);
+            retention.addTable(tableId);
+        } else if (table == null || context.snapshots().getCorruptions().containsKey(tableId)) {
             removeTable(tableId);
         } else {
             table.markDropped();
@@ -190,10 +213,13 @@ public final class SourceTables {
     /** Ends the retention of definitions that no lease needs, and returns whether it has removed a dropped table. */
     public boolean expireDefinitions() {
         boolean hasRemovedTable = false;
-        for (TableStore table = retention.pollExpiredTable(); table != null; table = retention.pollExpiredTable()) {
-            table.setRetainsDefinitions(false);
-            markChanged(table);
-            hasRemovedTable |= removeIfDropped(table.getId());
+        for (Integer tableId = retention.pollExpiredTable(); tableId != null; tableId = retention.pollExpiredTable()) {
+            TableStore table = tablesById.get(tableId);
+            if (table != null) {
+                table.setRetainsDefinitions(false);
+                markChanged(table);
+            }
+            hasRemovedTable |= removeIfDropped(tableId);
         }
         // An unreadable table stops the checkpoints of the whole source.
         if (context.snapshots().hasRepairableTable()) {
@@ -206,7 +232,7 @@ public final class SourceTables {
 
     private boolean removeIfDropped(int tableId) {
         TableStore table = tablesById.get(tableId);
-        if (table == null || !table.isDropped()) {
+        if (table == null ? !droppedEmptyTableIds.contains(tableId) : !table.isDropped()) {
             return false;
         }
         removeTable(tableId);
@@ -216,10 +242,12 @@ public final class SourceTables {
     /** Removes a table from later pins and checkpoints. */
     public void removeTable(int tableId) {
         TableStore table = tablesById.remove(tableId);
-        tables = List.copyOf(tablesById.values());
+        invalidateTableList();
+        emptySchemasById.remove(tableId);
+        droppedEmptyTableIds.remove(tableId);
+        retention.removeTable(tableId);
         long endVersionNumber = context.snapshots().publishDrop(tableId);
         if (table != null) {
-            retention.removeTable(table);
             bufferedTables.remove(table);
             table.close(endVersionNumber);
             markChanged(table);
@@ -318,11 +346,11 @@ public final class SourceTables {
 
     public void closeTables() {
         context.snapshots().refusePins();
-        tables.forEach(table -> table.close(Long.MAX_VALUE));
+        getTables().forEach(table -> table.close(Long.MAX_VALUE));
         tablesById.clear();
         bufferedTables.clear();
         emptySchemasById.clear();
-        tables = List.of();
+        invalidateTableList();
         context.snapshots().releaseUnpinnedParts();
     }
 }

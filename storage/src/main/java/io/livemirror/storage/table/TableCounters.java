@@ -40,7 +40,9 @@ public final class TableCounters {
         long storedRowCount = totals.uploadedRowCount();
         long deadFileRowCount = tracker.getUploadedDeadRowCount();
         for (RowGroup truncated : groups.findOverlapping(0, epoch.floorRowId())) {
-            deadFileRowCount += truncated.getObject() == null ? 0 : truncated.getLiveRowCount();
+            deadFileRowCount += truncated.getObject() == null || truncated.getEndRowId() > epoch.floorRowId()
+                    ? 0
+                    : truncated.getLiveRowCount();
         }
         deadFileRowCount = Math.clamp(deadFileRowCount, 0, storedRowCount);
         long liveRowCount = storedRowCount - deadFileRowCount;
@@ -48,7 +50,7 @@ public final class TableCounters {
         int fileCount = totals.uploadedFileCount();
         for (RowGroup group : totals.localGroups().listGroups()) {
             int groupStoredCount = group.getStoredRowCount();
-            int groupLiveCount = group.getFirstRowId() < epoch.floorRowId()
+            int groupLiveCount = group.getEndRowId() <= epoch.floorRowId()
                     ? 0
                     : Math.clamp(group.getLiveRowCount(), 0, Math.max(0, groupStoredCount));
             liveRowCount += groupLiveCount;

@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -37,6 +38,8 @@ public final class TableStore {
 
     /** Repeated truncations at one timestamp raise the floor once per this many row ids. */
     private static final int FLOOR_STEP_ROW_COUNT = 256;
+    /** At feature level 2, truncations raise the floor once per this interval, and once per write buffer. */
+    private static final long FLOOR_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(1);
     /** A block of defaults of this many ASCII characters still fits a dictionary's path through the file writer. */
     private static final int MAX_COPIED_DEFAULT_LENGTH = 512;
 
@@ -68,6 +71,8 @@ public final class TableStore {
     private boolean isClosed;
     private boolean isChanged;
     private long metadataBytes;
+    /** No row below it is live. */
+    private long truncatedEndRowId;
 
     TableStore(
             SourceContext context, TableSchema schema, AtomicLong sourceFileBytes, Consumer<TableStore> groupListener) {
@@ -413,24 +418,45 @@ public final class TableStore {
 
     void truncateRows(long timestamp, boolean loading) {
         long floorRowId = getCurrentEpoch().floorRowId();
-        // A floor ends the write buffer, which costs kilobytes of heap. All replicas must decide alike, so only the log
-        // does.
-        if (getCurrentEpoch().timestamp() == timestamp
-                && timeline.findEndRowId(timestamp - 1) <= floorRowId
-                && floorRowId / FLOOR_STEP_ROW_COUNT == getNextRowId() / FLOOR_STEP_ROW_COUNT) {
-            deleteRowsFrom(floorRowId, timestamp);
+        if (shouldKeepFloor(timestamp) && tryDeleteRows(Math.max(floorRowId, truncatedEndRowId), timestamp)) {
+            changeState(timestamp, loading, false);
         } else {
             sealBuffer();
-            floorRowId = getNextRowId();
+            appendEpoch(new TableEpoch(timestamp, getNextRowId(), loading, false));
         }
+        truncatedEndRowId = getNextRowId();
         recentKeys.close();
-        appendEpoch(new TableEpoch(timestamp, floorRowId, loading, false));
         context.snapshots().endCorruption(id);
     }
 
-    private void deleteRowsFrom(long firstRowId, long timestamp) {
-        for (long rowId = firstRowId; rowId < getNextRowId(); rowId++) {
-            deleteIfLive(rowId, timestamp);
+    /**
+     * A floor ends a file, which takes kilobytes of heap until the horizon passes it. Replicas decide alike, unless only one knows
+     * of damage or of the feature level. {@code AdoptionQueue} handles that.
+     */
+    private boolean shouldKeepFloor(long timestamp) {
+        TableEpoch epoch = getCurrentEpoch();
+        if (epoch.timestamp() == timestamp
+                && timeline.findEndRowId(timestamp - 1) <= epoch.floorRowId()
+                && epoch.floorRowId() / FLOOR_STEP_ROW_COUNT == getNextRowId() / FLOOR_STEP_ROW_COUNT) {
+            return true;
+        }
+        int bufferRowCount = context.configuration().maxBufferRowCount();
+        return context.hasFeatureLevel2().get()
+                && epoch.timestamp() / FLOOR_INTERVAL_MICROS == timestamp / FLOOR_INTERVAL_MICROS
+                && epoch.floorRowId() / bufferRowCount == getNextRowId() / bufferRowCount
+                && version.groups().findOverlapping(epoch.floorRowId(), Long.MAX_VALUE).stream()
+                        .noneMatch(this::isDamaged);
+    }
+
+    /** Returns false if a file's row ids are unreadable. A floor needs none. */
+    private boolean tryDeleteRows(long firstRowId, long timestamp) {
+        try {
+            for (long rowId = firstRowId; rowId < getNextRowId(); rowId++) {
+                deleteIfLive(rowId, timestamp);
+            }
+            return true;
+        } catch (UnreadableFileException _) {
+            return false;
         }
     }
 

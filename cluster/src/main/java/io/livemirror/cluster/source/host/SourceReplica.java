@@ -166,8 +166,12 @@ final class SourceReplica {
         SourceState savedState = committed.getState();
         long backlogBytes = 0;
         if (session != null) {
+            SourceStore store = session.findStore();
+            if (store != null && node.getCatalog().features().hasLevel2()) {
+                store.enableFeatureLevel2();
+            }
             session.setBackupWait(node.getHoldDurationMicros());
-            session.advanceReplay(control, computeHorizon(session.findStore()));
+            session.advanceReplay(control, computeHorizon(store));
             publishStore(session.findCurrentStore());
             backlogBytes = session.getBacklogBytes();
             // Acknowledging after replay lets a sender read its own writes, and bounds the backlog by its window.
