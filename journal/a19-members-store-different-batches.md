@@ -18,12 +18,25 @@ a snapshot stores one.
 | Notices and acknowledgements | They count once this log has the same digest at their index. `DigestMatcher` keeps those that are ahead. |
 | Appends | A follower never replaces an entry of the current term, because the leader may be the minority. It reports the difference, and the leader seals. |
 | Relays, and entries in votes | They are dropped if the logs differ. |
-| Votes | One with different entries counts toward no majority, unless the candidate knows its own to be committed. With all votes, the branch that most members hold wins, and the longer on a tie. |
+| Votes | One with different entries counts toward no majority, unless the candidate knows its own to be committed. With all votes, a candidate wins if no other branch can have been saved. |
 | Changes of voters | They wait until the epoch is committed. A leader in the minority could otherwise remove a member that outvotes it. |
 
 Every message of the ingest protocol has checksums too, if both sides are of this release. That protects a cluster of one node, relayed
 delivery, and acknowledgements. They include the request's checksum, since one bit turns `shard_1` into `shard_3`. A mismatch closes the
 connection, and the sender repeats its items.
+
+## With a lost disk
+
+At first the longer log won a tie, and the simulator skipped disk losses while copies could differ. A review of the tests found that skip.
+The script's `--lose-disk` shows the result. If A and B have saved one copy, C has another, and B then loses its disk, C's copy could win in three ways:
+
+| Way | Rule now |
+| --- | --- |
+| A and C tied, and C's log was longer. | A restarted member that lacks the entry counts for each branch. If that gives two branches a majority, nobody wins, and `system.sources.error` asks for `admin recover`. A member that knows its copy to be saved still wins. |
+| B caught up from C or from the sender, and the two outvoted A. | A member stores the index of the first entry that it has appended while unconfirmed. From there on, it counts as lacking the entries. |
+| C led, confirmed B on a heartbeat of A, and saved its copy with B. | The third member must have the leader's entries up to the barrier. |
+
+The logs cannot decide the first case: they look the same whichever of A and C had saved with B.
 
 ## Rejected
 
@@ -33,10 +46,12 @@ connection, and the sender repeats its items.
 | A digest only in notices | The leader's next append or term commits the different entries anyway. |
 | The leader's copy wins | Two followers save without it. |
 | Refusing every vote with different entries | Three logs that all differ, or any two after a full restart, would never elect a leader. |
+| Syncing each commit before its acknowledgement | It would decide every case, but doubles the latency of all senders for the sake of a faulty one. |
+| An unconfirmed member takes only committed entries | It needs no stored index, but a leader whose two followers have restarted could confirm neither. |
 
 ## Tests
 
-All nine cases of `DivergentCopiesTest` fail without digests. The random simulation has a fault that gives members different items.
+Nine cases of `DivergentCopiesTest` fail without digests, and eight more without the rules for a lost disk. The random simulation has a fault that gives members different items.
 It found that prefetched batches were also identified by index and term, so that a replica could replay the copy that its log had replaced (2 of 1,400 seeds).
 `IngestCodecTest` flips every bit of a message. The script's `--without-checksums` leaves the members to find the difference.
 
@@ -44,5 +59,6 @@ It found that prefetched batches were also identified by index and term, so that
 
 A CRC-32C of each batch on the log thread and at each end of a connection, 8 bytes in most messages and for each entry on the heap. A
 difference costs an election. If two members differ and the third is down, the source waits for it, and `admin recover` announces a loss. If the third has
-lost its disk, nothing shows which of the two copies was saved, and the longer log wins. Without checksums, a damaged copy
+restarted without the batch, the source needs that command and a reload even if no disk was lost, because an old disk looks the same. A member that rejoins
+during an epoch syncs one more record, and waits for the third member's disk. Without checksums, a damaged copy
 that reaches a majority first, as by relays, is the one that all replicas keep.

@@ -4,6 +4,7 @@
 A proxy in front of node 2's ingest port changes one letter of a text value, as a faulty sender or network would. Both
 serving replicas are then read in turn at the same snapshot. --control forwards the bytes unchanged.
 --without-checksums makes the sender look like one of release 0.3.0, so that only the members can find the difference.
+--lose-disk, in addition, stops all nodes before they find it, and empties one of the two disks with the saved version.
 """
 
 import signal
@@ -16,7 +17,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 
 from cluster import Ingest, encode_heartbeat, encode_transaction, get_micros, require, run_main, wait_until
-from fault_cluster import INGEST_OFFSET, create_fault_cluster, create_insert, start_thread
+from fault_cluster import INGEST_OFFSET, FaultCluster, create_fault_cluster, create_insert, start_thread
 
 SENT_TEXT, CHANGED_TEXT = "parcel-kxqz-1", "parcel-kxqy-1"
 PROXY_HOST = "127.0.0.2"
@@ -55,6 +56,33 @@ class ChangingProxy:
         reader.close()
 
 
+def check_disk_loss(cluster: FaultCluster, ingest: Ingest, timestamp: int) -> tuple[bool, str]:
+    """Nodes 1 and 3 have saved sequence 21 at timestamp. Node 2 has another version, and gets the longest log."""
+    cluster.kill_nodes(1, 3)
+    ingest.send(encode_heartbeat(get_micros()))
+    time.sleep(0.2)
+    cluster.kill_nodes(2)
+    ingest.kill()
+    cluster.wipe_nodes(3)
+    cluster.blocked_links.clear()
+    cluster.extra_config = []
+    cluster.start_nodes(1, 2, 3)
+    cluster.wait_for_sql(1, 2, 3)
+    wait_until(lambda: cluster.is_ready(1, 2, 3) or "different bytes" in cluster.describe_sources(1), "the source resumes or has an error")
+    if cluster.is_ready(1, 2, 3):
+        rows = cluster.query_at(1, timestamp, QUERY).rows
+        return rows == [(SENT_TEXT, "1")], f"the source resumed without an error, and has {rows}"
+    require(cluster.run_admin(1, "recover"), "admin recover failed")
+    timestamp = get_micros()
+    ingest = cluster.open_ingest("shard_1")
+    load = [{"op": "load_begin", "table": "note"}, create_insert("note", id=21, content=SENT_TEXT), {"op": "load_end", "table": "note"}]
+    ingest.send(encode_transaction(22, timestamp, load) + encode_heartbeat(timestamp))
+    wait_until(lambda: ingest.saved_sequence == 22, "the reload is saved")
+    cluster.wait_until_ready(1, 2, 3)
+    rows = cluster.query_at(1, timestamp, QUERY).rows
+    return rows == [(SENT_TEXT, "1")], f"the source waited for admin recover, and has {rows} after a reload"
+
+
 def main() -> tuple[bool, str]:
     with create_fault_cluster() as cluster:
         cluster.memory = "1g"
@@ -73,8 +101,13 @@ def main() -> tuple[bool, str]:
         for sequence in range(1, 31):
             timestamp = get_micros()
             row = create_insert("note", id=sequence, content=SENT_TEXT if sequence > 20 else "")
+            loses_disk = sequence == 21 and "--lose-disk" in sys.argv
+            if loses_disk:
+                cluster.blocked_links.update({(1, 2), (2, 1), (2, 3), (3, 2)})
             ingest.send(encode_transaction(sequence, timestamp, [row]) + encode_heartbeat(timestamp))
             wait_until(lambda: ingest.saved_sequence == sequence, f"sequence={sequence} is saved")
+            if loses_disk:
+                return check_disk_loss(cluster, ingest, timestamp)
             time.sleep(0.1)
         require(proxy.match_count > 0, "the proxy saw no batch with SENT_TEXT")
         answers = []

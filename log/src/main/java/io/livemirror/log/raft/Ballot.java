@@ -58,12 +58,21 @@ final class Ballot {
         divergentIds.add(nodeId);
     }
 
-    /** Returns whether all members have voted, some with different entries, and the candidate's log is preferred. */
-    boolean isWonDespiteDivergence(long lastIndex) {
-        return !divergentIds.isEmpty()
-                && unanimityIds.stream().allMatch(id -> grantedIds.contains(id) || divergentIds.contains(id))
+    /** Returns whether all members have voted, some with different entries, of which none can have been committed. */
+    boolean isWonDespiteDivergence() {
+        return isCompleteWithDivergence()
                 && blankCount <= voterIds.size() / 2
-                && tails.isCandidatePreferred(lastIndex);
+                && !tails.mayOtherBranchBeCommitted(voterIds);
+    }
+
+    /** Returns whether all members have voted, and their logs do not show which of two different entries was committed. */
+    boolean isAmbiguous(int candidateId) {
+        return isCompleteWithDivergence() && tails.isAmbiguous(candidateId, voterIds);
+    }
+
+    private boolean isCompleteWithDivergence() {
+        return !divergentIds.isEmpty()
+                && unanimityIds.stream().allMatch(id -> grantedIds.contains(id) || divergentIds.contains(id));
     }
 
     /** A member that is no voter in either log may have more uncommitted entries than any voter, and cannot object. */

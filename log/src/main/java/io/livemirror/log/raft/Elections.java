@@ -21,6 +21,8 @@ final class Elections {
     /** Whether a voter has had different entries, so that the next requests ask for the digests of all uncommitted ones. */
     private boolean hasFoundDivergence;
 
+    private boolean hasFoundAmbiguity;
+
     Elections(RaftGroup group, ReplicatedLog node, GroupLog log) {
         this.group = group;
         this.node = node;
@@ -32,6 +34,7 @@ final class Elections {
     void onLeaderContact() {
         ballot = null;
         hasFoundDivergence = false;
+        hasFoundAmbiguity = false;
         yieldedToCandidate = false;
         supportedCandidateId = 0;
         leaderContactNanos = node.getNowNanos();
@@ -54,6 +57,10 @@ final class Elections {
 
     boolean hasFoundDivergence() {
         return hasFoundDivergence && !group.isLeader();
+    }
+
+    boolean hasFoundAmbiguity() {
+        return hasFoundAmbiguity;
     }
 
     boolean hasMissedHeartbeats() {
@@ -104,6 +111,7 @@ final class Elections {
                 log.isCoveredBy(log.getLastTerm(), log.getLastIndex()),
                 group.isConfirmed(),
                 log.isBlank());
+        round.tails.setUnconfirmedIndex(node.getNodeId(), log.getUnconfirmedIndex());
         if (!preVote) {
             group.enterTerm(log.getTerm() + 1, true);
         }
@@ -172,6 +180,8 @@ final class Elections {
     void onVoteResult(int senderId, Message.VoteResult result) {
         if (ballot != null && ballot.electionId == result.electionId()) {
             TailDigests tail = result.tail();
+            ballot.tails.setUnconfirmedIndex(
+                    senderId, tail != null ? tail.unconfirmedIndex() : result.confirmed() ? Long.MAX_VALUE : 0);
             TailComparison.Result comparison = tail == null
                     ? TailComparison.Result.COVERED
                     : ballot.tails.compareTail(senderId, tail, log, group.getCommitIndex());
@@ -190,13 +200,14 @@ final class Elections {
             if (result.learner()) {
                 ballot.addLearner(senderId);
             }
+            hasFoundAmbiguity = ballot.isAmbiguous(node.getNodeId());
             checkResult(ballot);
         }
     }
 
     private void checkResult(Ballot round) {
         if (!log.getVoterIds().contains(node.getNodeId())
-                || !(round.isWon(log.getLastIndex() > 0) || round.isWonDespiteDivergence(log.getLastIndex()))
+                || !(round.isWon(log.getLastIndex() > 0) || round.isWonDespiteDivergence())
                 || !group.mayWinElection()) {
             return;
         }

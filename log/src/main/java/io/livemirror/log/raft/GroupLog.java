@@ -27,6 +27,10 @@ public final class GroupLog {
     private final long maxEntryCount;
     private long term;
     private boolean blank = true;
+    private boolean confirmed;
+
+    /** The first entry with a digest that this member has appended since it was last confirmed. */
+    private long unconfirmedIndex = Long.MAX_VALUE;
 
     /** A committed entry that every candidate must have, if this member was ever removed. */
     private long removalTerm;
@@ -68,6 +72,7 @@ public final class GroupLog {
             removalTerm = state.getLong();
             removalIndex = state.getLong();
             snapshot = Snapshot.decode(state);
+            unconfirmedIndex = state.hasRemaining() ? state.getLong() : Long.MAX_VALUE;
         }
         entries = new EntryTable(snapshot.index() + 1, headerPool);
         if (recovered != null) {
@@ -171,7 +176,27 @@ public final class GroupLog {
         return blank;
     }
 
-    /** Returns whether the term and any installed snapshot are durable. No message may be sent before they are. */
+    boolean isConfirmed() {
+        return confirmed;
+    }
+
+    void setConfirmed(boolean isConfirmed) {
+        confirmed = isConfirmed;
+        if (confirmed && unconfirmedIndex != Long.MAX_VALUE) {
+            unconfirmedIndex = Long.MAX_VALUE;
+            promiseRecordNumber = saveState(false);
+        }
+    }
+
+    /**
+     * Returns the first index at which an earlier process can have stored an entry that this log lacks, if the disk is old. The
+     * entries from there on are therefore no evidence of what was committed.
+     */
+    long getUnconfirmedIndex() {
+        return confirmed ? Long.MAX_VALUE : Math.min(unconfirmedIndex, getLastIndex() + 1);
+    }
+
+    /** Returns whether the term, a confirmation and any installed snapshot are durable. No message may be sent before they are. */
     boolean arePromisesDurable() {
         return wal.isDurable(promiseRecordNumber);
     }
@@ -277,11 +302,12 @@ public final class GroupLog {
             blank = false;
             saveState(false);
         }
-        entries.add(
-                entry,
-                entry.body().length,
-                --lastWriteId,
-                computeDigest(getLastTerm(), getDigest(getLastIndex()), entry));
+        long digest = computeDigest(getLastTerm(), getDigest(getLastIndex()), entry);
+        if (!confirmed && digest != 0 && getLastIndex() + 1 < unconfirmedIndex) {
+            unconfirmedIndex = getLastIndex() + 1;
+            saveState(false);
+        }
+        entries.add(entry, entry.body().length, --lastWriteId, digest);
         wal.append(new WalRecord.Entry(groupId, getLastIndex(), entry, lastWriteId));
         if (entry.membership()) {
             refreshMembership();
@@ -390,10 +416,15 @@ public final class GroupLog {
     }
 
     private long saveState(boolean discardsEntries) {
-        ByteBuffer state = ByteBuffer.allocate(3 * Long.BYTES + 1 + snapshot.getEncodedBytes());
+        boolean hasUnconfirmedIndex = unconfirmedIndex != Long.MAX_VALUE;
+        ByteBuffer state =
+                ByteBuffer.allocate((hasUnconfirmedIndex ? 4 : 3) * Long.BYTES + 1 + snapshot.getEncodedBytes());
         state.putLong(term);
         Fields.putBoolean(state, blank);
         snapshot.encode(state.putLong(removalTerm).putLong(removalIndex));
+        if (hasUnconfirmedIndex) {
+            state.putLong(unconfirmedIndex);
+        }
         return wal.append(new WalRecord.State(groupId, state.array(), discardsEntries));
     }
 

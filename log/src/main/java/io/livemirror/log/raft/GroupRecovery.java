@@ -43,6 +43,11 @@ public final class GroupRecovery {
         return elections.hasFoundDivergence();
     }
 
+    /** Returns whether no member wins an election, because either of two different entries can have been committed. */
+    public boolean hasAmbiguousEntries() {
+        return elections.hasFoundAmbiguity() && group.isLeaderless();
+    }
+
     /** Campaigns without waiting for the election timeout, because the election guard has a new result. */
     public void retryElection() {
         if (group.getLeaderId() == 0) {

@@ -335,7 +335,8 @@ final class Leadership {
     /**
      * A restarted follower may have forgotten entries that it acknowledged and votes that it granted. It has the entries
      * once it reaches {@code confirmationIndex}. The votes cannot matter once every majority that includes it has
-     * another member that was still in this term after the restart.
+     * another member that was still in this term after the restart. If a writer can have given the members different entries,
+     * that member must also have this leader's, or it could have committed others with the follower's earlier process.
      */
     private boolean canConfirm(FollowerProgress follower) {
         if (follower.incarnation == 0
@@ -343,11 +344,13 @@ final class Leadership {
                 || computeVerifiedIndex(follower) < follower.confirmationIndex) {
             return false;
         }
+        long witnessIndex = log.getDigest(follower.confirmationIndex) == 0 ? 0 : follower.confirmationIndex;
         int witnessCount = 1;
         for (FollowerProgress other : followers) {
             if (other.nodeId != follower.nodeId
                     && isVoter(other)
-                    && other.acknowledgedSequence >= follower.confirmationSequence) {
+                    && other.acknowledgedSequence >= follower.confirmationSequence
+                    && computeVerifiedIndex(other) >= witnessIndex) {
                 witnessCount++;
             }
         }

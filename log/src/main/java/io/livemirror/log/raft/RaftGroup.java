@@ -39,7 +39,6 @@ public final class RaftGroup {
     private @Nullable FollowerRole followerRole;
     private boolean leaderKnown;
     private long incarnation;
-    private boolean confirmed;
     private long commitIndex;
     private boolean joined;
     private boolean caughtUp;
@@ -64,9 +63,9 @@ public final class RaftGroup {
         this.groupId = groupId;
         this.node = node;
         this.target = target;
-        this.confirmed = confirmed;
         incarnation = node.getRandom().nextLong() | 1;
         log = new GroupLog(groupId, node, target.initialVoterIds(), digestFormat);
+        log.setConfirmed(confirmed);
         commitIndex = log.getSnapshot().index();
         elections = new Elections(this, node, log);
         relocator = new EntryRelocator(this, node);
@@ -166,7 +165,7 @@ public final class RaftGroup {
 
     /** Returns whether this member counts in quorums: a restarted one does so only after a leader confirms it. */
     public boolean isConfirmed() {
-        return confirmed;
+        return log.isConfirmed();
     }
 
     /** Returns false once the group has removed this node and its log has been discarded. */
@@ -386,7 +385,7 @@ public final class RaftGroup {
                         groupId,
                         getTerm(),
                         getLeaderId(),
-                        confirmed,
+                        isConfirmed(),
                         log.getVoterIds(),
                         log.getSnapshot().index(),
                         commitIndex,
@@ -557,7 +556,7 @@ public final class RaftGroup {
     }
 
     boolean mayWinElection() {
-        return confirmed || electionGuard.getAsBoolean();
+        return isConfirmed() || electionGuard.getAsBoolean();
     }
 
     boolean hasLostWriter() {
@@ -600,7 +599,7 @@ public final class RaftGroup {
     }
 
     void becomeLeader(List<Integer> voterIds) {
-        confirmed = true;
+        log.setConfirmed(true);
         commitIndex = Math.max(commitIndex, log.getSnapshot().index());
         followerRole = null;
         delegationEndIndex = 0;
@@ -649,7 +648,7 @@ public final class RaftGroup {
                 | (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)
                 | (isConnectorCutOff ? MemberFlags.CONNECTOR_CUT_OFF : 0)
                 | (followerRole != null && followerRole.hasDiverged() ? MemberFlags.DIVERGED : 0)
-                | (confirmed ? MemberFlags.CONFIRMED : 0);
+                | (isConfirmed() ? MemberFlags.CONFIRMED : 0);
     }
 
     void resign() {
@@ -678,8 +677,8 @@ public final class RaftGroup {
             return;
         }
         joined = true;
-        if (!confirmed && append.confirmedIncarnation() == incarnation) {
-            confirmed = true;
+        if (!isConfirmed() && append.confirmedIncarnation() == incarnation) {
+            log.setConfirmed(true);
             // Two followers can have committed more than their leader knows.
             confirmedIndex = log.getLastIndex();
         }
@@ -688,7 +687,7 @@ public final class RaftGroup {
                 commitIndex, Math.max(verifiedCommitIndex, log.getSnapshot().index()));
         // Only a confirmed member knows that its leader is not obsolete, and only a leader that has committed in its
         // own term knows everything that was committed before.
-        caughtUp |= confirmed
+        caughtUp |= isConfirmed()
                 && followerRole.finishCatchUp(append.commitIndex())
                 && commitIndex >= Math.min(confirmedIndex, log.getLastIndex())
                 && log.getEntryTerm(commitIndex) == getTerm();
@@ -702,7 +701,7 @@ public final class RaftGroup {
     }
 
     void revokeConfirmation() {
-        confirmed = false;
+        log.setConfirmed(false);
         incarnation = node.getRandom().nextLong() | 1;
     }
 

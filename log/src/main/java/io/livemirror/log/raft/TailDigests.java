@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a candidate needs to compare a voter's log with its own, if both end in the same term.
  *
+ * @param unconfirmedIndex see {@link GroupLog#getUnconfirmedIndex}
  * @param firstIndex is not before the last entry that the voter knows to be committed, unless the candidate lacks that
  * @param digests of the voter's entries from {@code firstIndex} to the end of the shorter log
  */
-record TailDigests(long lastIndex, long firstIndex, long[] digests) {
+record TailDigests(long unconfirmedIndex, long firstIndex, long[] digests) {
     /** Of two logs that diverge, one is uncommitted from there on, and a window holds fewer entries than this. */
     private static final int MAX_DIGEST_COUNT = 1 << 18;
 
@@ -25,7 +26,7 @@ record TailDigests(long lastIndex, long firstIndex, long[] digests) {
         long firstIndex = Math.clamp(
                 Math.max(commitIndex, request.firstDigestIndex()), endIndex - MAX_DIGEST_COUNT + 1, endIndex);
         return new TailDigests(
-                log.getLastIndex(),
+                log.getUnconfirmedIndex(),
                 firstIndex,
                 LongStream.rangeClosed(firstIndex, endIndex).map(log::getDigest).toArray());
     }
@@ -38,7 +39,7 @@ record TailDigests(long lastIndex, long firstIndex, long[] digests) {
     }
 
     void encode(ByteBuffer target) {
-        target.putLong(lastIndex).putLong(firstIndex).putInt(digests.length);
+        target.putLong(unconfirmedIndex).putLong(firstIndex).putInt(digests.length);
         for (long digest : digests) {
             target.putLong(digest);
         }

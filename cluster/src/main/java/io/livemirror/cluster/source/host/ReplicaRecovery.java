@@ -51,6 +51,9 @@ final class ReplicaRecovery {
 
     @Nullable
     String findError() {
+        if (group.getRecovery().hasAmbiguousEntries()) {
+            return "its sender gave the nodes different bytes for one batch, and after a restart their logs do not show which version was saved; run `livemirror admin recover`";
+        }
         return refusedLastIndex >= 0 && !group.hasJoined() && group.isMember()
                 ? "the logs of all its nodes are lost or old; run `livemirror admin recover`"
                 : null;

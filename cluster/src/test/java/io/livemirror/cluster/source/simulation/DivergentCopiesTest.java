@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.cluster.recovery.RecoveryRequest;
+import io.livemirror.log.raft.GroupLog;
+import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.ingest.StreamMessage.Item;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sender that gives the members different rows for one batch. Node 1 leads, and node 2 serves too. */
@@ -123,6 +126,98 @@ class DivergentCopiesTest {
 
         cluster.getNode(2).start();
         assertThat(readCommonKeys(3)).containsExactly(1L, 2L, 3L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, true", "1, 3, false", "2, 1, true", "2, 3, false", "3, 1, false", "3, 2, true"})
+    void sourceWaitsForTheOperatorIfALostDiskHidesWhichCopyWasSaved(int minorityId, int lostId, boolean isEmpty) {
+        SimulatedDisk disk = isEmpty
+                ? new SimulatedDisk(scheduler.random)
+                : cluster.getNode(lostId).disk.copy();
+        saveWithoutLongerLog(minorityId);
+        restartWithDisk(lostId, disk);
+        restartAllNodes();
+
+        checkRecoveryIsRequired();
+    }
+
+    @Test
+    void copyThatARestartedMemberHasReceivedSinceIsNoEvidence() {
+        giveLeadersCopyToRestartedMember();
+        restartAllNodes();
+
+        checkRecoveryIsRequired();
+    }
+
+    @Test
+    void leaderDoesNotSaveItsCopyWithAMemberThatHasLostTheSavedOne() {
+        giveLeadersCopyToRestartedMember();
+        cluster.network.heal();
+
+        assertThat(readCommonKeys(3)).containsExactly(1L, 2L, 3L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 3", "3, 1"})
+    void memberThatKnowsItsCopyToBeSavedWinsAfterADiskLoss(int minorityId, int lostId) {
+        saveWithoutLongerLog(minorityId);
+        RaftGroup survivor = cluster.getNode(6 - minorityId - lostId).findGroup(sourceId);
+        long savedIndex = survivor.getLog().getLastIndex();
+        cluster.waitUntil("the third member knows the commit", () -> survivor.getCommitIndex() >= savedIndex);
+        restartWithDisk(lostId, new SimulatedDisk(scheduler.random));
+        cluster.network.heal();
+
+        assertThat(readCommonKeys(3)).containsExactly(1L, 2L, 3L);
+    }
+
+    /** Cuts off {@code minorityId}, which gets another version of sequence 2 than the saved one, and alone gets sequence 3. */
+    private void saveWithoutLongerLog(int minorityId) {
+        cluster.nodes.forEach(other -> cluster.network.partition(minorityId, other.id));
+        sendTransaction(2, Map.of(minorityId, -2L));
+        cluster.waitUntil("the other members save", () -> client.savedSequence == 2);
+        client.sendFilter = (receiverId, _) -> receiverId == minorityId;
+        sendTransaction(3, Map.of());
+        scheduler.runFor(20 * Scheduler.MILLISECOND);
+        client.sendFilter = (_, _) -> true;
+    }
+
+    /** Nodes 2 and 3 save a copy. Node 3 loses it, and catches up from the leader, which is cut off from node 2. */
+    private void giveLeadersCopyToRestartedMember() {
+        SimulatedDisk oldDisk = cluster.getNode(3).disk.copy();
+        saveWithoutLongerLog(1);
+        GroupLog leaderLog = cluster.getNode(1).findGroup(sourceId).getLog();
+        long index = leaderLog.getLastIndex();
+        client.sendFilter = (receiverId, _) -> receiverId == 1;
+        restartWithDisk(3, oldDisk);
+        cluster.network.heal();
+        cluster.nodes.forEach(other -> cluster.network.partition(2, other.id));
+        cluster.waitUntil("node 3 has the leader's barrier", () -> {
+            RaftGroup group = cluster.getNode(3).findGroup(sourceId);
+            return group != null && group.getLog().getLastIndex() > index;
+        });
+        assertThat(cluster.getNode(3).findGroup(sourceId).getLog().getDigest(index))
+                .isEqualTo(leaderLog.getDigest(index));
+        client.sendFilter = (_, _) -> true;
+    }
+
+    private void restartWithDisk(int nodeId, SimulatedDisk disk) {
+        SimulatedNode node = cluster.getNode(nodeId);
+        node.cutPower();
+        node.disk = disk;
+        node.start();
+    }
+
+    private void checkRecoveryIsRequired() {
+        scheduler.runFor(10 * Scheduler.SECOND);
+        assertThat(cluster.findLeader(sourceId)).isNull();
+        assertThat(cluster.findSourceError(sourceId)).contains("different bytes", "livemirror admin recover");
+
+        assertThat(new SimulatedOperator(cluster).recoverSources())
+                .singleElement()
+                .asString()
+                .contains("may not have the saved version");
+        assertThat(readCommonKeys(3)).hasSize(3).contains(1L, 3L);
+        assertThat(cluster.findSourceError(sourceId)).isNull();
     }
 
     private void restartAllNodes() {

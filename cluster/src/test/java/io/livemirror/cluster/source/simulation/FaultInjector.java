@@ -9,12 +9,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * Injects random faults, any number at a time. The one limit is the one that the design assumes: a disk loses synced
- * data only after the group has recovered from the previous such loss, and never as a source's only copy. Nor does
- * it while members may hold different copies of a batch, because the other two could not tell which was saved.
+ * data only after the group has recovered from the previous such loss, and never as a source's only copy.
  */
 final class FaultInjector {
     private final SimulatedCluster cluster;
@@ -85,6 +85,22 @@ final class FaultInjector {
             node.disk.cancelWriteFailure();
             node.start();
         }
+        recoverAmbiguousSources();
+    }
+
+    /** Runs the operator's command for each source that asks for it, which only different items in its last term may cause. */
+    private void recoverAmbiguousSources() {
+        divergentTermsBySourceId.forEach((sourceId, term) -> {
+            BooleanSupplier hasLaterTerm = () -> cluster.logChecker.getCommittedTerm(sourceId) > term;
+            BooleanSupplier isAmbiguous = () -> cluster.nodes.stream()
+                    .map(node -> node.findGroup(sourceId))
+                    .anyMatch(group -> group != null && group.getRecovery().hasAmbiguousEntries());
+            BooleanSupplier isResolved = () -> hasLaterTerm.getAsBoolean() || cluster.isRecovered();
+            if (!scheduler.runUntil(isResolved, 15 * Scheduler.SECOND) && isAmbiguous.getAsBoolean()) {
+                scheduler.trace(() -> "sourceId=%d needs recovery".formatted(sourceId));
+                new SimulatedOperator(cluster).recoverSources();
+            }
+        });
     }
 
     private void injectFault() {
@@ -191,9 +207,7 @@ final class FaultInjector {
 
     /** Restarts a node with an old, an empty or a corrupt disk. */
     private void loseDiskData(SimulatedNode node) {
-        if (!diskLossAllowed
-                || divergentTermsBySourceId.entrySet().stream()
-                        .anyMatch(entry -> cluster.logChecker.getCommittedTerm(entry.getKey()) <= entry.getValue())) {
+        if (!diskLossAllowed) {
             return;
         }
         diskLossAllowed = false;

@@ -60,7 +60,7 @@ final class LogChecker {
     }
 
     long getCommittedTerm(int sourceId) {
-        return records.get(sourceId).term;
+        return records.containsKey(sourceId) ? records.get(sourceId).term : Long.MAX_VALUE;
     }
 
     int countLeaderships() {
