@@ -253,12 +253,17 @@ final class Delegation {
         return peer.responsive && peer.lastIndex > 0 && !peer.hasFlag(MemberFlags.DIRECT);
     }
 
+    boolean hasPeerAhead() {
+        boolean isAhead = false;
+        for (Peer peer : peers) {
+            isAhead |= peer.lastIndex > log.getLastIndex();
+        }
+        return isAhead;
+    }
+
     private void updateDirect() {
         boolean wasBehind = isBehind;
-        isBehind = false;
-        for (Peer peer : peers) {
-            isBehind |= peer.lastIndex > log.getLastIndex();
-        }
+        isBehind = hasPeerAhead();
         if (isBehind && !wasBehind) {
             behindStartNanos = node.getNowNanos();
         } else if (isBehind

@@ -17,7 +17,7 @@ final class MemberFlags {
     /** It is stopping or its disk is stalled. */
     static final int AVOIDS_LEADERSHIP = 1 << 4;
 
-    /** It asks all members to delay new data: for its application if it leads, or because an open transaction exhausts its node. */
+    /** It asks all members to delay new data: for its application, or because an open transaction exhausts its node. */
     static final int STOPS_WRITER = 1 << 5;
 
     /** Its node is rebuilding the application of some group, or has just finished. */
