@@ -1,19 +1,32 @@
 package io.livemirror.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A right on a table, a view or a source.
  *
  * @param columnIds the columns that SELECT covers, or none for all
+ * @param sourceId the source whose values a PENDING_SELECT covers, or null
  */
-public record Grant(Privilege privilege, int objectId, List<Integer> columnIds) {
+public record Grant(
+        Privilege privilege,
+        int objectId,
+        List<Integer> columnIds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer sourceId) {
     public enum Privilege {
         SELECT,
-        INGEST
+        INGEST,
+        /** Allows nothing, and becomes SELECT once the role has it for each source of the column. Needs feature level 2. */
+        PENDING_SELECT
     }
 
     public Grant {
         columnIds = List.copyOf(columnIds);
+    }
+
+    public Grant(Privilege privilege, int objectId, List<Integer> columnIds) {
+        this(privilege, objectId, columnIds, null);
     }
 }

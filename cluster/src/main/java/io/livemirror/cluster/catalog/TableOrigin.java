@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param replacements by column id; empty below feature level 2
  * @param validities by source id; below feature level 2, {@code validFromMicros} covers that DDL too
  * @param droppedSourceColumnIds the columns with a default whose last source was dropped; empty below feature level 2
+ * @param movedColumnIds by source id and the source's column number, the column to which views and grants have followed it. The
+ *     source's log can lack that move after a restart. Empty below feature level 2.
  */
 public record TableOrigin(
         List<Group> groups,
@@ -45,18 +47,20 @@ public record TableOrigin(
         List<RowMask> masks,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ColumnReplacement> replacements,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, DefinitionValidity> validities,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> droppedSourceColumnIds) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> droppedSourceColumnIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> movedColumnIds) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
     public static final TableOrigin EMPTY = new TableOrigin(
             List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(), Map.of(),
-            Map.of(), Set.of());
+            Map.of(), Set.of(), Map.of());
 
     public TableOrigin {
         replacements = Objects.requireNonNullElse(replacements, Map.of());
         validities = Objects.requireNonNullElse(validities, Map.of());
         droppedSourceColumnIds = Objects.requireNonNullElse(droppedSourceColumnIds, Set.of());
+        movedColumnIds = Objects.requireNonNullElse(movedColumnIds, Map.of());
     }
 
     /** The sources that have one binding. */
@@ -76,6 +80,7 @@ public record TableOrigin(
         public final Map<Integer, ColumnReplacement> replacements;
         public final Map<Integer, DefinitionValidity> validities;
         public final Set<Integer> droppedSourceColumnIds;
+        public final Map<Integer, Map<Integer, Integer>> movedColumnIds;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -92,9 +97,11 @@ public record TableOrigin(
             replacements = new HashMap<>(origin.replacements);
             validities = new HashMap<>(origin.validities);
             droppedSourceColumnIds = new HashSet<>(origin.droppedSourceColumnIds);
+            movedColumnIds = new HashMap<>(origin.movedColumnIds);
             Set<Integer> sourceIds = catalog.sources().keySet();
             bindings.keySet().retainAll(sourceIds);
             validities.keySet().retainAll(sourceIds);
+            movedColumnIds.keySet().retainAll(sourceIds);
             validFromMicros.keySet().retainAll(sourceIds);
             awaitedSourceIds.retainAll(sourceIds);
             masks = new ArrayList<>(origin.masks);
@@ -132,7 +139,8 @@ public record TableOrigin(
                     List.copyOf(masks),
                     Map.copyOf(replacements),
                     Map.copyOf(validities),
-                    Set.copyOf(droppedSourceColumnIds));
+                    Set.copyOf(droppedSourceColumnIds),
+                    Map.copyOf(movedColumnIds));
         }
     }
 

@@ -5,6 +5,7 @@ import io.livemirror.core.type.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,8 @@ public record ViewBinding(@Nullable String timeZoneId, long createdMicros, List<
      * @param id is 0 in a view, whose columns keep their names, and once the sources have dropped the column and reused its id
      * @param type is null if it was not known yet
      * @param backfillId a backfilled column that has taken this one's name, and replaces it once it is dropped
+     * @param formerNames the names that the column has had on the source, and that no other column has taken
+     * @param copyIds the columns that had this one's value in every row when it was dropped; one that takes its name replaces it
      * @param sourceTargets by source id, the targets that differ from {@code id} and {@code backfillId} during a migration
      */
     public record Column(
@@ -61,30 +64,60 @@ public record ViewBinding(@Nullable String timeZoneId, long createdMicros, List<
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Integer backfillId,
 
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> formerNames,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> copyIds,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Target> sourceTargets) {
         public Column {
+            formerNames = Set.copyOf(Objects.requireNonNullElse(formerNames, Set.of()));
+            copyIds = Set.copyOf(Objects.requireNonNullElse(copyIds, Set.of()));
             sourceTargets = Map.copyOf(Objects.requireNonNullElse(sourceTargets, Map.of()));
         }
 
         public static Column of(int index, int id, String name, @Nullable DataType type) {
-            return new Column(index, id, name, type, null, Map.of());
+            return new Column(index, id, name, type, null, Set.of(), Set.of(), Map.of());
         }
 
         public Target getTarget(int sourceId) {
-            return sourceTargets.getOrDefault(sourceId, new Target(id, backfillId));
+            return sourceTargets.getOrDefault(sourceId, new Target(id, backfillId, formerNames, copyIds));
         }
 
         /** {@code targets} has each source of the table by id. They are stored only while they differ. */
         public Column withTargets(Map<Integer, Target> targets) {
             List<Target> distinct = targets.values().stream().distinct().toList();
-            return distinct.size() == 1
-                    ? new Column(index, distinct.getFirst().id, name, type, distinct.getFirst().backfillId, Map.of())
-                    : new Column(index, id, name, type, backfillId, targets);
+            boolean hasSameIds = distinct.stream()
+                            .map(target -> new Target(target.id, target.backfillId))
+                            .distinct()
+                            .count()
+                    == 1;
+            // A source that is added later starts with this target.
+            Target base = hasSameIds ? distinct.getFirst() : new Target(id, backfillId, formerNames, copyIds);
+            return new Column(
+                    index,
+                    base.id,
+                    name,
+                    type,
+                    base.backfillId,
+                    base.formerNames,
+                    base.copyIds,
+                    distinct.size() == 1 ? Map.of() : targets);
         }
     }
 
     /** The mirrored columns that have one source's values of a {@link Column}. */
-    public record Target(int id, @Nullable Integer backfillId) {}
+    public record Target(
+            int id,
+            @Nullable Integer backfillId,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> formerNames,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> copyIds) {
+        public Target {
+            formerNames = Set.copyOf(Objects.requireNonNullElse(formerNames, Set.of()));
+            copyIds = Set.copyOf(Objects.requireNonNullElse(copyIds, Set.of()));
+        }
+
+        public Target(int id, @Nullable Integer backfillId) {
+            this(id, backfillId, Set.of(), Set.of());
+        }
+    }
 
     public @Nullable Reference findReference(@Nullable String schemaName, String name) {
         return references.stream()

@@ -114,7 +114,7 @@ final class GrantStatement {
             if (statement.isRevoke()) {
                 // As in PostgreSQL, revoking a table's privilege also revokes its column privileges.
                 grants.removeIf(grant -> grant.objectId() == changed.objectId()
-                        && (changed.columnIds().isEmpty() || grant.equals(changed)));
+                        && (changed.columnIds().isEmpty() || grant.columnIds().equals(changed.columnIds())));
             } else if (!grants.contains(changed)) {
                 grants.add(changed);
             }

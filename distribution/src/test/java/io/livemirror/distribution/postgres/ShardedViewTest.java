@@ -1,10 +1,12 @@
 package io.livemirror.distribution.postgres;
 
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view or a grant keeps its column while the shards give that column's name to another, one shard after the other. */
 class ShardedViewTest extends TwoShardTestBase {
+    private static final String EXCHANGE_ACTION =
+            "RENAME price TO tmp; ALTER TABLE item RENAME cost TO price; ALTER TABLE item RENAME tmp TO cost";
+
     @BeforeEach
     void createView() throws Exception {
         mirrorShards(
@@ -56,11 +61,9 @@ class ShardedViewTest extends TwoShardTestBase {
 
     @Test
     void exchangedColumnsAreRefusedUntilAllShardsHaveMigrated() throws Exception {
-        String exchange =
-                "RENAME price TO tmp; ALTER TABLE item RENAME cost TO price; ALTER TABLE item RENAME tmp TO cost";
-        alterItem(shard, exchange);
+        alterItem(shard, EXCHANGE_ACTION);
         assertColumnFails("price", "only some shards");
-        alterItem(second, exchange);
+        alterItem(second, EXCHANGE_ACTION);
         assertThat(queryShards("TABLE report")).containsExactly("1|100|60", "1|100|60");
     }
 
@@ -84,6 +87,107 @@ class ShardedViewTest extends TwoShardTestBase {
             alterItem(source, "RENAME price TO amount");
         }
         assertThat(queryShards("TABLE report")).hasSize(shardCount).containsOnly("1|102|61");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void grantFollowsARenamedColumnWhoseNameIsReused(boolean isOneTransaction) throws Exception {
+        String role = createPriceReader("granted");
+        for (Shard source : shards) {
+            if (isOneTransaction) {
+                alterItem(source, "RENAME price TO old_price; ALTER TABLE item ADD price int");
+            } else {
+                alterItem(source, "RENAME price TO old_price", "ADD price int");
+            }
+            assertDenied(role, "price");
+        }
+        assertThat(queryAs(role, "old_price")).containsExactly("100", "100");
+    }
+
+    @Test
+    void grantOnAnExchangedColumnIsPendingUntilAllShardsHaveMigrated() throws Exception {
+        String role = createPriceReader("granted");
+        String revokedRole = createPriceReader("revoked");
+        String twoColumnRole = createPriceReader("two_columns");
+        cluster.execute("GRANT SELECT (cost) ON item TO " + twoColumnRole);
+        alterItem(shard, EXCHANGE_ACTION);
+        assertDenied(role, "price", "cost");
+        assertThat(queryAs(twoColumnRole, "price + cost")).containsExactly("160", "160");
+        assertThat(cluster.queryRows(
+                        "SELECT privilege, column_name FROM system.grants WHERE role_name = '" + role + "'"))
+                .containsExactlyInAnyOrder("SELECT|id", "PENDING_SELECT|price", "PENDING_SELECT|cost");
+
+        cluster.execute("REVOKE SELECT (price) ON item FROM " + revokedRole);
+        alterItem(second, EXCHANGE_ACTION);
+        assertThat(queryAs(role, "cost")).containsExactly("100", "100");
+        assertDenied(role, "price");
+        assertDenied(revokedRole, "price", "cost");
+    }
+
+    @Test
+    void pendingGrantAppliesOnceTheUnmigratedShardIsDropped() throws Exception {
+        String role = createPriceReader("granted");
+        alterItem(shard, EXCHANGE_ACTION);
+        cluster.execute("DROP SOURCE " + second.name());
+        waitUntil(() -> assertThat(queryAs(role, "cost")).containsExactly("100"));
+        assertDenied(role, "price");
+    }
+
+    /** The mirror reads the catalog at each comma of {@code actions}. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP @; ALTER TABLE item RENAME new_@ TO @",
+                "DROP @, RENAME new_@ TO @",
+                "RENAME @ TO old_@, RENAME new_@ TO @, DROP old_@"
+            })
+    void viewThatIsCreatedDuringABackfillFollowsOnlyAnEqualColumn(String actions) throws Exception {
+        executeOnShards("INSERT INTO item VALUES (2, NULL, 70)");
+        for (Shard source : shards) {
+            alterItem(source, "ADD new_price int, ADD new_cost int");
+        }
+        cluster.execute("CREATE OR REPLACE VIEW report AS SELECT id, price, cost FROM item");
+        executeOnShards("UPDATE item SET new_price = price, new_cost = 60");
+        waitForLoads();
+        for (Shard source : shards) {
+            alterItem(source, actions.replace("@", "price").split(", "));
+            alterItem(source, actions.replace("@", "cost").split(", "));
+        }
+        executeOnShards("UPDATE item SET price = 5 WHERE id = 2");
+        assertThat(queryShards("SELECT price FROM report")).containsExactlyInAnyOrder("100", "100", "5", "5");
+        assertColumnFails("cost", "has been dropped");
+    }
+
+    @Test
+    void equalColumnIsNotFollowedWithoutTheNameOrWithoutValues() throws Exception {
+        for (Shard source : shards) {
+            alterItem(source, "ADD list_price int, ADD fee int; UPDATE item SET list_price = price, cost = NULL");
+        }
+        cluster.execute("CREATE OR REPLACE VIEW report AS SELECT id, price, cost FROM item");
+        for (Shard source : shards) {
+            alterItem(source, "DROP price, DROP cost", "RENAME fee TO cost");
+        }
+        assertColumnFails("price", "has been dropped");
+        assertColumnFails("cost", "has been dropped");
+    }
+
+    private String createPriceReader(String prefix) throws Exception {
+        String role = prefix + "_" + second.name();
+        cluster.execute("CREATE ROLE %1$s; GRANT SELECT (id, price) ON item TO %1$s".formatted(role));
+        return role;
+    }
+
+    private List<String> queryAs(String role, String expression) throws Exception {
+        try (Connection connection = cluster.connect(1)) {
+            Sql.execute(connection, shard.formatBarrier() + "; SET ROLE " + role);
+            return Sql.queryRows(connection, "SELECT " + expression + " FROM item");
+        }
+    }
+
+    private void assertDenied(String role, String... columnNames) {
+        for (String columnName : columnNames) {
+            assertThatThrownBy(() -> queryAs(role, columnName)).hasMessageContaining("permission denied");
+        }
     }
 
     /** The mirror reads the catalog after each action. */

@@ -34,6 +34,9 @@ final class ColumnMatcher {
     private final ColumnLineage lineage;
     private final Map<Integer, Integer> columnIds = new HashMap<>();
 
+    /** By {@code attnum}, the column to which the catalog's views and grants refer. It can be newer than {@code previous}. */
+    private final Map<Integer, Integer> referencedIds = new HashMap<>();
+
     /** The dropped columns that a new column must not take over. */
     private final Set<Integer> retiredColumnIds = new HashSet<>();
 
@@ -44,6 +47,10 @@ final class ColumnMatcher {
         this.previous = previous;
         peers = mirrored.listPeerBindings();
         lineage = new ColumnLineage(mirrored);
+        if (previous != null) {
+            referencedIds.putAll(previous.columnIds());
+            referencedIds.putAll(mirrored.getMovedColumnIds());
+        }
     }
 
     /** Returns the column id for each {@code attnum}, or 0 for an excluded column. It adds the columns that are missing. */
@@ -66,6 +73,8 @@ final class ColumnMatcher {
         transientNames.forEach(this::followTransientName);
         listUnmatched().forEach(this::addColumn);
         table.columns().forEach(this::recordLineage);
+        recordMoves();
+        recordPreviousColumns();
         table.columns().forEach(this::recordRename);
         table.columns().forEach(this::recordReplacement);
         return columnIds;
@@ -73,13 +82,6 @@ final class ColumnMatcher {
 
     ColumnLineage getLineage() {
         return lineage;
-    }
-
-    /** Returns, by mirrored column, the one whose values replace its own, or 0 for those of a new column. */
-    Map<Integer, Integer> mapExchangedColumns() {
-        return table.columns().stream()
-                .filter(this::isReplacement)
-                .collect(Collectors.toMap(column -> columnIds.getOrDefault(column.number(), 0), this::getPreviousId));
     }
 
     /**
@@ -189,34 +191,65 @@ final class ColumnMatcher {
     }
 
     private void recordReplacement(PublishedColumn column) {
-        if (isReplacement(column)) {
+        if (previous != null && isReplacement(column, previous.columnIds())) {
             mirrored.recordReplacement(columnIds.getOrDefault(column.number(), 0));
         }
     }
 
     /** Returns whether {@code column} takes over a mirrored column that another of the source's columns has filled. */
-    private boolean isReplacement(PublishedColumn column) {
+    private boolean isReplacement(PublishedColumn column, Map<Integer, Integer> previousIds) {
         int columnId = columnIds.getOrDefault(column.number(), 0);
         return previous != null
                 && columnId != 0
-                && columnId != getPreviousId(column)
-                && (mirrored.oldBinding.releasedColumnIds().contains(columnId)
-                        || previous.columnIds().containsValue(columnId));
+                && columnId != previousIds.getOrDefault(column.number(), 0)
+                && (mirrored.oldBinding.releasedColumnIds().contains(columnId) || previousIds.containsValue(columnId));
     }
 
     private void recordLineage(PublishedColumn column) {
-        int previousId = getPreviousId(column);
+        int previousId = referencedIds.getOrDefault(column.number(), 0);
         int columnId = columnIds.getOrDefault(column.number(), 0);
-        if (isReplacement(column)) {
+        if (isReplacement(column, referencedIds)) {
             lineage.reusedIds.add(columnId);
         }
         if (previousId != 0) {
             lineage.movedIds.put(previousId, columnId);
         }
-        int namesakeId = mirrored.findLastColumnId(column.name());
-        if (namesakeId != 0 && !getPreviousName(column).equals(column.name())) {
-            lineage.successors.put(namesakeId, new ColumnLineage.Successor(previousId, columnId));
+        lineage.names.add(column.name());
+        if (!getPreviousName(column).equals(column.name())) {
+            lineage.lostNames.put(previousId, getPreviousName(column));
+            lineage.successors.put(column.name(), new ColumnLineage.Successor(previousId, columnId));
         }
+    }
+
+    private void recordMoves() {
+        Map<Integer, Integer> movedIds = new HashMap<>();
+        for (PublishedColumn column : table.columns()) {
+            int columnId = columnIds.getOrDefault(column.number(), 0);
+            if (referencedIds.getOrDefault(column.number(), columnId) != columnId
+                    || lineage.reusedIds.contains(columnId)
+                    || (previous != null && mirrored.getMovedColumnIds().containsKey(column.number()))) {
+                movedIds.put(column.number(), columnId);
+            }
+        }
+        mirrored.setMovedColumnIds(movedIds);
+    }
+
+    private void recordPreviousColumns() {
+        if (previous == null) {
+            return;
+        }
+        for (PublishedColumn column : previous.source().columns()) {
+            int columnId = referencedIds.getOrDefault(column.number(), 0);
+            if (table.findColumn(column.number()) == null && !lineage.movedIds.containsKey(columnId)) {
+                lineage.lostNames.put(columnId, column.name());
+            }
+            if (previous.isLoaded()
+                    && previous.tableId() == mirrored.definition.schema().id()
+                    && previous.findFilledColumnId(column.number()) == columnId) {
+                lineage.filledIds.add(columnId);
+            }
+        }
+        lineage.lostNames.remove(0);
     }
 
     private void claimColumn(PublishedColumn column, int columnId) {

@@ -5,17 +5,15 @@ import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.Grant;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.schema.ColumnSchema;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * A mirrored table or column follows a name, and a grant in PostgreSQL follows the object. So when a rename moves data under
+ * A mirrored table follows a name, and a grant in PostgreSQL follows the object. So when a rename moves data under
  * an existing name, the roles that could not read that data lose their grants on the name.
  */
 final class GrantRevoker {
@@ -34,7 +32,7 @@ final class GrantRevoker {
         }
         for (RoleDefinition role : editor.getCatalog().roles().values()) {
             List<Grant> formerGrants = Objects.requireNonNull(base.roles().get(role.id())).grants().stream()
-                    .filter(grant -> grant.objectId() == fromId)
+                    .filter(grant -> grant.objectId() == fromId && grant.privilege() == Grant.Privilege.SELECT)
                     .toList();
             if (formerGrants.stream().noneMatch(grant -> grant.columnIds().isEmpty())) {
                 Set<String> readableNames = formerGrants.stream()
@@ -48,29 +46,6 @@ final class GrantRevoker {
                                         && readableNames.containsAll(listColumnNames(base, grant))))
                         .toList()));
             }
-        }
-    }
-
-    /** {@code fromIds} has, by the id of a mirrored column, the one whose values move into it. */
-    static void restrictColumns(CatalogEditor editor, int tableId, Map<Integer, Integer> fromIds) {
-        if (fromIds.isEmpty()) {
-            return;
-        }
-        for (RoleDefinition role : editor.getCatalog().roles().values()) {
-            List<Grant> grants = new ArrayList<>();
-            Set<Integer> readableIds = role.grants().stream()
-                    .filter(grant -> grant.objectId() == tableId)
-                    .flatMap(grant -> grant.columnIds().stream())
-                    .collect(Collectors.toSet());
-            for (Grant grant : role.grants()) {
-                List<Integer> keptIds = grant.columnIds().stream()
-                        .filter(id -> grant.objectId() != tableId || readableIds.contains(fromIds.getOrDefault(id, id)))
-                        .toList();
-                if (grant.columnIds().isEmpty() || !keptIds.isEmpty()) {
-                    grants.add(new Grant(grant.privilege(), grant.objectId(), keptIds));
-                }
-            }
-            editor.putRole(role.withGrants(grants));
         }
     }
 

@@ -142,10 +142,17 @@ final class MirroredTable {
         }
     }
 
-    /** Returns the column that most recently had {@code name} before this edit, even if it has been dropped, or 0. */
-    int findLastColumnId(String name) {
-        int columnId = oldBinding.findColumnId(name);
-        return columnId != 0 ? columnId : definition.formerColumnIds().getOrDefault(name, 0);
+    /** Returns the reconciling source's entry of {@link TableOrigin#movedColumnIds}. */
+    Map<Integer, Integer> getMovedColumnIds() {
+        return origin.movedColumnIds.getOrDefault(sourceId, Map.of());
+    }
+
+    void setMovedColumnIds(Map<Integer, Integer> columnIds) {
+        if (columnIds.isEmpty()) {
+            origin.movedColumnIds.remove(sourceId);
+        } else if (catalog.features().hasLevel2()) {
+            origin.movedColumnIds.put(sourceId, Map.copyOf(columnIds));
+        }
     }
 
     int addHiddenColumn(DataType type, @Nullable String defaultText) {

@@ -60,6 +60,7 @@ public final class PublicationReconciler {
             IntPredicate hasIrreplaceableRows,
             PushedBindings.ValueCounter valueCounter,
             ValueChecker valueChecker,
+            CopyFinder copyFinder,
             ColumnFill.Preparer fillPreparer,
             boolean isStreamCurrent,
             LongSupplier nextMicros) {}
@@ -69,6 +70,13 @@ public final class PublicationReconciler {
     public interface ValueChecker {
         /** Returns whether the sources that cannot reload have only texts in a column that {@code type} would store too. */
         boolean hasOnlyValidValues(TableSchema table, int columnId, DataType type);
+    }
+
+    /** Reads the source's mirrored rows. */
+    @FunctionalInterface
+    public interface CopyFinder {
+        /** Returns the {@code candidateIds} that equal {@code columnId} in every row, or none if it has no value or cannot be read. */
+        Set<Integer> findCopies(int tableId, int columnId, Set<Integer> candidateIds);
     }
 
     /** The new mapping, and why the rows must be loaded again, or null if they need not be. */

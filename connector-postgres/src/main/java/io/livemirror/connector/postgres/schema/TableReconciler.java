@@ -166,11 +166,12 @@ final class TableReconciler {
             isLoaded = false;
         }
         updateMasks(isLoaded ? ranges : List.of());
-        GrantRevoker.restrictColumns(catalog, tableId, matcher.mapExchangedColumns());
+        new ColumnGrantUpdater(tableId, input.sourceId(), mirrored.origin.bindings, matcher.getLineage())
+                .updateRoles(catalog);
         storeTable(isUnseen
                 || !fills.isEmpty()
                 || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));
-        matcher.getLineage().updateViews(catalog, tableId, input.sourceId());
+        matcher.getLineage().updateViews(catalog, tableId, input.sourceId(), input.copyFinder());
         TableMapping mapping = new TableMapping(
                 table,
                 tableId,

@@ -23,8 +23,9 @@ final class TableReplacement {
         }
         for (RoleDefinition role : catalog.roles().values()) {
             editor.putRole(role.withGrants(role.grants().stream()
-                    .map(grant ->
-                            grant.objectId() == oldId ? new Grant(grant.privilege(), newId, grant.columnIds()) : grant)
+                    .map(grant -> grant.objectId() == oldId
+                            ? new Grant(grant.privilege(), newId, grant.columnIds(), grant.sourceId())
+                            : grant)
                     .toList()));
         }
         for (SourceDefinition source : catalog.sources().values()) {

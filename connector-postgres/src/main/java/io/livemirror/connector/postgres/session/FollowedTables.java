@@ -307,6 +307,7 @@ final class FollowedTables {
                         List.of(table, sourceName, columnId),
                         _ -> context.mirror().countValues(table, sourceName, columnId)),
                 context.mirror()::hasOnlyValidValues,
+                new ColumnCopyFinder(context, this),
                 filler,
                 isStreamCurrent,
                 this::getNextMicros);
