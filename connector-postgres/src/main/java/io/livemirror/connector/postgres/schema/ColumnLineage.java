@@ -123,7 +123,7 @@ final class ColumnLineage {
     private Set<Integer> findCopyIds(
             Target target, @Nullable Successor successor, int nextColumnId, CopyFinder copyFinder) {
         boolean isDropped = lostNames.containsKey(target.id()) && !movedIds.containsKey(target.id());
-        if (!filledIds.contains(target.id()) || (successor == null && !isDropped)) {
+        if (!target.copyIds().isEmpty() || !filledIds.contains(target.id()) || (successor == null && !isDropped)) {
             return target.copyIds();
         }
         Set<Integer> candidateIds = filledIds.stream()
