@@ -25,5 +25,27 @@ A test of that fix let one node write a version alone and start last (`tools/rep
 If the new incarnation has changed no definition since the fork, the late node now stores its own as the next version, which equals running its DDL
 then (`CatalogMerge`). It does so only if the disks and an address show a put-back and not a drill. Discarding its version would lose confirmed DDL.
 
-It is still refused after DDL or `admin recover` on the copy, because both sides may have used the same ids, and if the copy has kept its incarnation.
 **Test.** `LateArrivalTest`. **Cost.** One more read of the catalog at each start.
+
+## A node that starts after DDL or a recovery
+
+That node was still refused once the copy had used an id (`--ddl-on-copy`, and `tools/repro/operator/late_node_joins_a_recovered_copy.py`).
+So was a node with no newer catalog, if `admin recover --lost-nodes` had named it, which that command demands.
+
+**Fix.** The majority stores the catalog at the fork (`ForkRecords`), and the late node runs a three-way merge (`DefinitionMerge`). Its new
+objects get unused ids. That is safe for a table only if it has no saved rows, so the record is written only if the nodes that arrived with their
+disks are a majority. A second record keeps another late node from repeating the merge. If the two sides changed the same or dependent definitions,
+or gave one id to two tables, or the late node's new source needs another id, it is refused with a list of its changes. The script's `--conflict` runs that remedy.
+
+**Rejected.** Reserving a range of ids at the fork needs no renumbering. But a node takes an unknown id below its catalog's next one for a
+dropped table, so it would skip that table's rows until it had loaded the merge.
+
+## A copy that is put back in place
+
+A copy with the same inode or S3 prefix skipped the wait for a majority. A node that finds an older catalog than its own now records that in
+`probes/rollback` before it repairs the store, and all starting nodes wait as on another copy. The incarnation stays, so no PostgreSQL source pauses.
+
+**Left.** If none of the first nodes is newer than such a copy, they cannot tell it from a restart. A later node with a newer catalog is then refused
+once they have written a version (`--in-place --ddl-on-copy`). Merging without that evidence would also merge the DDL of an undetected clone.
+
+**Tests.** `PutBackStoreTest`, `CatalogMergeTest`. **Cost.** Two more reads at each start, and up to one catalog object per late node after a put-back.

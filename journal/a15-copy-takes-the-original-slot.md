@@ -14,13 +14,20 @@ the path and a reboot at most the device, so a change of both counts as a clone.
 A node that has its registered disk, but another address and device, is a clone too (`tools/repro/operator/same_path_clone_takes_the_original_slot.py`,
 `NodeRegistrationTest.diskOnAnotherDeviceAndAddressIsAClone`). A disk that moves to another machine looks the same, which costs a reload.
 
-A clone that has the same path and also the same address or device number remains undetected, as does a 0.2.0 store that was copied without its file
-times and runs at the same address.
+The node also records the id of the store's volume, if Linux has one that belongs to the volume and not to its attachment: the UUID of an LVM
+volume, the id of an EBS volume, or a loop device's image. Another id is a clone, whatever the path, the address and the device
+(the same script with `--same-address`, `PutBackStoreTest.storeOnAnotherVolumeIsAClone`). Only loop devices were tested on a kernel;
+`BlockDevicesTest` has the other two as files.
 
-**Rejected.** The machine's id, its host name or the device alone change whenever a container is rescheduled, and each false
+**Left.** A clone with the same path, and the same address or device number, on a volume without such an id or with a copied LVM header
+(`--same-address --same-volume-id`). Everything that it can read then equals what the original reads after a reboot. A 0.2.0 store that was copied
+without its file times and runs at the same address is not detected either.
+
+**Rejected.** Copying the slot on doubt would leave one behind after each reboot, which retains WAL until the server's disk is full. SCSI
+and other NVMe ids can belong to the attachment. The machine's id, its host name or the device alone change whenever a container is rescheduled, and each false
 alarm costs a reload of every PostgreSQL source.
 
 **Test.** `NodeRegistrationTest.storeOnAnotherDeviceAndPathIsAClone` and
 `storeOfAnEarlierReleaseIsACopyIfItsAddressOrFilesShowThat`.
 
-**Cost.** An upgrade from 0.2.0 that also moves the nodes pauses PostgreSQL sources until `RESUME`.
+**Cost.** An upgrade from 0.2.0 that also moves the nodes, or a move of the store to another volume, pauses PostgreSQL sources until `RESUME`.

@@ -2,14 +2,14 @@
 """After a copy of the object store is put back, every node must start, whatever the order in which they stopped and start.
 
 Node 3 stops last, after one more DDL statement, and starts after nodes 1 and 2 accept SQL.
---control starts all at once. --ddl-on-copy runs a statement on the copy before node 3 starts.
+--control starts all at once. --ddl-on-copy runs a statement on the copy before node 3 starts. --in-place keeps the store's inode.
 """
 
 import shutil
 import signal
 import sys
 
-from procedures import IS_CONTROL
+from procedures import IS_CONTROL, put_back_copy
 
 from cluster import run_main
 from fault_cluster import create_fault_cluster, poll_until
@@ -25,7 +25,7 @@ def main() -> tuple[bool, str]:
         cluster.kill_nodes(1, 2, signal_number=signal.SIGTERM)
         cluster.execute_sql(3, "CREATE ROLE later")
         cluster.kill_nodes(3, signal_number=signal.SIGTERM)
-        cluster.object_directory = cluster.directory / "copy"
+        put_back_copy(cluster)
         cluster.start_nodes(1, 2)
         if not IS_CONTROL:
             cluster.wait_for_sql(1, 2)

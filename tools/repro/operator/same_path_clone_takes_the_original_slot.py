@@ -2,7 +2,7 @@
 """A block-level clone that is mounted at the original's path, as on another machine, follows the original's replication slot.
 
 The original cannot continue afterwards. --control mounts the clone at another path, which is recognized.
---same-address also gives the clone the original's ports.
+--same-address also gives the clone the original's ports, and --same-volume-id the name of its image, as if volumes had no ids.
 It needs root, and mounts two ext4 images in a private mount namespace.
 """
 
@@ -58,7 +58,11 @@ def main() -> tuple[bool, str]:
         if not IS_CONTROL:
             clone.directory, clone.object_directory = original.directory, original.object_directory
         with ExitStack() as clone_cleanup:
-            run_program("mount", "-o", "loop", directory / "clone.img", clone.directory)
+            image = directory / "clone.img"
+            if "--same-volume-id" in sys.argv:
+                clone_cleanup.callback((directory / "original.img").rename(directory / "renamed.img").rename, directory / "original.img")
+                image = image.rename(directory / "original.img")
+            run_program("mount", "-o", "loop", image, clone.directory)
             clone_cleanup.callback(run_program, "umount", "--lazy", clone.directory)
             clone.start_nodes(1)
             clone.wait_for_sql(1)

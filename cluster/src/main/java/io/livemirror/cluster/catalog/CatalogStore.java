@@ -210,8 +210,9 @@ public final class CatalogStore {
             throw new LivemirrorException(
                     SqlState.CONFIG_FILE_ERROR,
                     ("data_directory has catalog version %d of cluster %s, and object_store has version %d of cluster %s,"
-                                    + " which has another history. Correct object_store. If it is a copy that was put back, stop all"
-                                    + " nodes, put it back again and start this node first. Emptying data_directory loses its logs")
+                                    + " which has another history. Correct object_store. If it is a copy that was put back, repeat"
+                                    + " this node's last DDL on the running nodes, empty data_directory and run `livemirror admin recover`."
+                                    + " Emptying data_directory loses its logs")
                             .formatted(
                                     known.version(),
                                     known.identity().incarnationId(),

@@ -4,11 +4,13 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogMerge;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.cluster.catalog.ForkRecords;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.core.io.Disk;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.slf4j.LoggerFactory;
 
 /** Admits a node that has the newest catalog, after the other nodes have started on an older copy of the object store. */
@@ -24,14 +26,26 @@ public final class LateArrival {
         if (known == null || stored == null) {
             return;
         }
-        CatalogMerge merge = new CatalogMerge(store, known);
-        if (merge.findForkVersion(stored) == Math.min(known.version(), stored.version())
+        CatalogMerge merge = new CatalogMerge(store, new ForkRecords(objectStore), known);
+        long forkVersion = merge.findForkVersion(stored);
+        boolean isSameIncarnation =
+                known.identity().incarnationId().equals(stored.identity().incarnationId());
+        boolean isAncestor = forkVersion == known.version();
+        if (forkVersion == stored.version()
+                || (isSameIncarnation && (isAncestor || merge.findBase(stored) == null))
                 || !isPutBack(known, stored, new StoreProbe(objectStore), location)) {
             return;
         }
+        if (!isAncestor && !known.identity().disks().equals(stored.identity().disks())) {
+            // The merge keeps the store's disks, so this node's history must not have replaced one.
+            Catalog base = merge.findBase(stored);
+            if (base == null || !base.identity().disks().equals(known.identity().disks())) {
+                return;
+            }
+        }
         Catalog merged = merge.mergeDefinitions();
-        if (merged != null) {
-            Disk.LOCAL.replaceFile(localFile, CatalogStore.encodeCatalog(merged));
+        Disk.LOCAL.replaceFile(localFile, CatalogStore.encodeCatalog(merged));
+        if (!isAncestor) {
             LoggerFactory.getLogger(LateArrival.class)
                     .warn(
                             "Merged this node's catalog version {} into version {} of object_store",
@@ -43,13 +57,13 @@ public final class LateArrival {
     /** A drill on a copy has other disks, and one on a block-level clone other addresses. */
     private static boolean isPutBack(Catalog known, Catalog stored, StoreProbe probe, StoreLocation location)
             throws IOException {
-        String knownId = known.identity().incarnationId();
-        if (knownId.equals(stored.identity().incarnationId())
-                || !known.identity().disks().equals(stored.identity().disks())) {
-            return false;
-        }
+        String copyId = known.identity().incarnationId() + " " + location.readName();
         for (NodeDefinition node : stored.nodes().values()) {
-            if (known.nodes().containsValue(node) && probe.hasArrived(node.id(), knownId + " " + location.readName())) {
+            if (known.nodes().containsValue(node)
+                    && Objects.equals(
+                            known.identity().disks().get(node.id()),
+                            stored.identity().disks().get(node.id()))
+                    && probe.hasArrived(node.id(), copyId)) {
                 return true;
             }
         }

@@ -6,12 +6,14 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.ClusterIdentity;
 import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
+import io.livemirror.cluster.catalog.ForkRecords;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -56,6 +58,7 @@ public final class NodeRegistration implements AutoCloseable {
             Thread.ofPlatform().name("registration").daemon().factory());
     private final String incarnationId;
     private final String storeName;
+    private final String rollbackId;
     private final Duration probeTimeout;
     private String answeredRequest = "";
     private String previousFailure = "";
@@ -75,7 +78,11 @@ public final class NodeRegistration implements AutoCloseable {
         this.identity = identity;
         probe = new StoreProbe(objectStore);
         nodeId = identity.node().id();
+        rollbackId = probe.readRollbackId();
         separateFromOriginal();
+        if (!probe.readRollbackId().isEmpty()) {
+            probe.deleteRollback();
+        }
         checkNodeIdIsFree();
         incarnationId = catalogs.getCatalog().identity().incarnationId();
     }
@@ -87,6 +94,10 @@ public final class NodeRegistration implements AutoCloseable {
         Catalog stored = new CatalogStore(objectStore).findNewestCatalog();
         if (known != null && stored != null) {
             checkIncarnation(known, stored, nodeId, location);
+            if (stored.version() < known.version()) {
+                CatalogStore.checkSameHistory(known, stored);
+                new StoreProbe(objectStore).writeRollback();
+            }
         }
         for (long remainingCount = PROBE_TIMEOUT.dividedBy(StoreProbe.POLL_INTERVAL); ; remainingCount--) {
             try {
@@ -148,17 +159,26 @@ public final class NodeRegistration implements AutoCloseable {
     private void separateFromOriginal() throws IOException {
         Catalog catalog = catalogs.getCatalog();
         String evidence = findEvidenceOfCopy(catalog);
+        String copyId = catalog.identity().incarnationId() + " " + storeName;
+        StoreProbe.Arrival arrival =
+                new StoreProbe.Arrival(copyId, evidence == null ? rollbackId : "", hasRegisteredDisk(catalog));
         if (evidence == null) {
+            // A copy that was put back in place keeps its name and its incarnation.
+            if (!rollbackId.isEmpty()) {
+                probe.writeArrival(nodeId, arrival);
+                if (!arrival.hasRegisteredDisk() || waitForOtherNodes(catalog, arrival)) {
+                    recordFork(catalogs.refresh(), arrival);
+                }
+            }
             catalogs.refresh();
             return;
         }
         // Releases before 0.3.0 record no location, answer no probe and keep no catalog on their disks.
         if (!catalog.identity().storeLocations().isEmpty()) {
-            String copyId = catalog.identity().incarnationId() + " " + storeName;
-            probe.writeArrival(nodeId, copyId);
+            probe.writeArrival(nodeId, arrival);
             // A node that answers uses this very store, under another name.
             if (probe.isAnyNodeRunning(catalog.nodes().keySet(), probeTimeout)
-                    || (hasRegisteredDisk(catalog) && !waitForOtherNodes(catalog, copyId))) {
+                    || (hasRegisteredDisk(catalog) && !waitForOtherNodes(catalog, arrival))) {
                 catalogs.refresh();
                 return;
             }
@@ -170,11 +190,42 @@ public final class NodeRegistration implements AutoCloseable {
                     && current.identity()
                             .storeLocations()
                             .equals(catalog.identity().storeLocations())) {
+                recordFork(current, arrival);
                 editor.updateIdentity(ClusterIdentity::withNewIncarnation);
                 // Their addresses are those of the original's nodes, to which no sender may be redirected.
                 current.nodes().keySet().forEach(editor::removeNode);
             }
         });
+    }
+
+    /**
+     * Keeps {@code catalog} as the base of a {@link LateArrival}. That can give a table another id, which is safe only if
+     * the nodes that may know of it are too few to have saved rows.
+     */
+    private void recordFork(Catalog catalog, StoreProbe.Arrival arrival) {
+        try {
+            Set<Integer> absentNodeIds = listAbsentNodeIds(catalog, arrival, true);
+            if (!absentNodeIds.isEmpty() && !formsMajority(absentNodeIds, catalog)) {
+                new ForkRecords(probe.objectStore()).writeRecord(catalog, catalog);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Set<Integer> listAbsentNodeIds(Catalog catalog, StoreProbe.Arrival expected, boolean requiresDisk)
+            throws IOException {
+        Set<Integer> absentNodeIds = new TreeSet<>();
+        for (int peerId : catalog.nodes().keySet()) {
+            StoreProbe.Arrival arrival = probe.findArrival(peerId);
+            if (arrival == null
+                    || !arrival.copyId().equals(expected.copyId())
+                    || !arrival.rollbackId().equals(expected.rollbackId())
+                    || (requiresDisk && !arrival.hasRegisteredDisk())) {
+                absentNodeIds.add(peerId);
+            }
+        }
+        return absentNodeIds;
     }
 
     private @Nullable String findEvidenceOfCopy(Catalog catalog) throws IOException {
@@ -199,6 +250,11 @@ public final class NodeRegistration implements AutoCloseable {
                 probe.findMount(nodeId, catalog.identity().incarnationId());
         if (mount == null || previous == null) {
             return null;
+        }
+        if (!mount.volumeId().isEmpty()
+                && !previous.volumeId().isEmpty()
+                && !mount.volumeId().equals(previous.volumeId())) {
+            return "it is on volume %s and not %s".formatted(mount.volumeId(), previous.volumeId());
         }
         // With another disk, this could be a second machine's mount of the original's shared store.
         NodeDefinition registered = catalog.nodes().get(nodeId);
@@ -226,18 +282,14 @@ public final class NodeRegistration implements AutoCloseable {
      * A copy that was put back may be older than other nodes' catalogs, and a new version would lock those nodes out. So
      * this waits until the absent nodes are too few to have saved anything alone. Returns false if a node turns out to run.
      */
-    private boolean waitForOtherNodes(Catalog original, String copyId) throws IOException {
+    private boolean waitForOtherNodes(Catalog original, StoreProbe.Arrival arrival) throws IOException {
         for (long roundCount = 0; ; roundCount++) {
-            Set<Integer> absentNodeIds = new TreeSet<>();
-            for (int peerId : catalogs.refresh().nodes().keySet()) {
-                if (!probe.hasArrived(peerId, copyId)) {
-                    absentNodeIds.add(peerId);
-                }
-            }
+            Set<Integer> absentNodeIds = listAbsentNodeIds(catalogs.refresh(), arrival, false);
             List<Integer> listeningNodeIds = listListeningNodeIds(absentNodeIds, original);
             // Read after the arrivals, so that it is as new as the catalog of each node that has arrived.
             Catalog catalog = catalogs.refresh();
-            if (!catalog.identity().incarnationId().equals(original.identity().incarnationId())) {
+            if (!catalog.identity().incarnationId().equals(original.identity().incarnationId())
+                    || (!arrival.rollbackId().isEmpty() && !arrival.rollbackId().equals(probe.readRollbackId()))) {
                 return false;
             }
             if (listeningNodeIds.isEmpty() && !formsMajority(absentNodeIds, catalog)) {

@@ -15,6 +15,14 @@ public interface StoreLocation {
     /** Returns whether the times of the store's files show that they are copies. */
     boolean hasCopiedFiles() throws IOException;
 
-    /** A move changes only the path, and a reboot at most the device. A block-level clone beside its original changes both. */
-    record Mount(String device, String path) {}
+    /**
+     * A move changes only the path, and a reboot at most the device. A block-level clone beside its original changes both.
+     *
+     * @param volumeId differs in every block-level clone, or is "" if the volume has no such id
+     */
+    record Mount(String device, String path, String volumeId) {
+        public Mount(String device, String path) {
+            this(device, path, "");
+        }
+    }
 }

@@ -2,6 +2,8 @@ package io.livemirror.cluster.identity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -23,6 +25,17 @@ record StoreProbe(ObjectStore objectStore) {
     static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final String KEY_PREFIX = "probes/";
     private static final String REQUEST_KEY = KEY_PREFIX + "request";
+    private static final String ROLLBACK_KEY = KEY_PREFIX + "rollback";
+    private static final String VERSION_PREFIX = "format_version=";
+    private static final String HEADER = VERSION_PREFIX + "2\n";
+
+    /**
+     * A node's start on a copy of the store.
+     *
+     * @param rollbackId the value of {@link #readRollbackId} at that start
+     * @param hasRegisteredDisk whether the node still had its catalog and its logs
+     */
+    record Arrival(String copyId, String rollbackId, boolean hasRegisteredDisk) {}
 
     void writeRequest() throws IOException {
         writeRandomValue(REQUEST_KEY);
@@ -49,28 +62,73 @@ record StoreProbe(ObjectStore objectStore) {
         return false;
     }
 
-    /** Records that {@code nodeId} has put its catalog, if that is newer, in the copy that {@code copyId} names. */
-    void writeArrival(int nodeId, String copyId) throws IOException {
-        objectStore.put(KEY_PREFIX + "arrival-" + nodeId, MemorySegment.ofArray(copyId.getBytes(UTF_8)));
+    /** Records that a node has found an older catalog than its own, which its repair then hides from the other nodes. */
+    void writeRollback() throws IOException {
+        objectStore.putIfAbsent(ROLLBACK_KEY, encodeFields(UUID.randomUUID().toString()));
+    }
+
+    /** Returns the random id of the rollback after which no node has run yet, or "". */
+    String readRollbackId() throws IOException {
+        return readValue(ROLLBACK_KEY).replace(HEADER, "");
+    }
+
+    void deleteRollback() throws IOException {
+        objectStore.delete(ROLLBACK_KEY);
+    }
+
+    /** Records that {@code nodeId} has put its catalog, if that is newer, in the copy that {@code arrival} names. */
+    void writeArrival(int nodeId, Arrival arrival) throws IOException {
+        objectStore.put(
+                KEY_PREFIX + "arrival-" + nodeId,
+                encodeFields(arrival.rollbackId, String.valueOf(arrival.hasRegisteredDisk), arrival.copyId));
+    }
+
+    @Nullable
+    Arrival findArrival(int nodeId) throws IOException {
+        String[] fields = readFields(KEY_PREFIX + "arrival-" + nodeId, "\nfalse\n", 3);
+        return fields.length == 3 ? new Arrival(fields[2], fields[0], Boolean.parseBoolean(fields[1])) : null;
     }
 
     boolean hasArrived(int nodeId, String copyId) throws IOException {
-        return readValue(KEY_PREFIX + "arrival-" + nodeId).equals(copyId);
+        Arrival arrival = findArrival(nodeId);
+        return arrival != null && arrival.copyId.equals(copyId);
     }
 
     void writeMount(int nodeId, String incarnationId, StoreLocation.Mount mount) throws IOException {
-        String content = String.join("\n", incarnationId, mount.device(), mount.path());
-        if (!readValue(KEY_PREFIX + "mount-" + nodeId).equals(content)) {
+        if (!mount.equals(findMount(nodeId, incarnationId))) {
             // Unlike put, these work on a disk that is nearly full.
             objectStore.delete(KEY_PREFIX + "mount-" + nodeId);
-            objectStore.putIfAbsent(KEY_PREFIX + "mount-" + nodeId, MemorySegment.ofArray(content.getBytes(UTF_8)));
+            objectStore.putIfAbsent(
+                    KEY_PREFIX + "mount-" + nodeId,
+                    encodeFields(mount.volumeId(), incarnationId, mount.device(), mount.path()));
         }
     }
 
     /** Returns where {@code nodeId} last had the store of {@code incarnationId} mounted, or null. */
     StoreLocation.@Nullable Mount findMount(int nodeId, String incarnationId) throws IOException {
-        String[] lines = readValue(KEY_PREFIX + "mount-" + nodeId).split("\n", 3);
-        return lines.length == 3 && lines[0].equals(incarnationId) ? new StoreLocation.Mount(lines[1], lines[2]) : null;
+        String[] fields = readFields(KEY_PREFIX + "mount-" + nodeId, "\n", 4);
+        return fields.length == 4 && fields[1].equals(incarnationId)
+                ? new StoreLocation.Mount(fields[2], fields[3], fields[0])
+                : null;
+    }
+
+    private static MemorySegment encodeFields(String... fields) {
+        return MemorySegment.ofArray((HEADER + String.join("\n", fields)).getBytes(UTF_8));
+    }
+
+    /** Format version 1 lacks the header and the first fields, whose values are the lines of {@code defaultLines}. */
+    private String[] readFields(String key, String defaultLines, int fieldCount) throws IOException {
+        String content = readValue(key);
+        if (content.startsWith(HEADER)) {
+            return content.substring(HEADER.length()).split("\n", fieldCount);
+        }
+        if (content.startsWith(VERSION_PREFIX)) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "object %s has %s, and this release reads versions 1 to 2"
+                            .formatted(key, content.lines().findFirst().orElseThrow()));
+        }
+        return (defaultLines + content).split("\n", fieldCount);
     }
 
     private List<String> readResponses(Collection<Integer> nodeIds) throws IOException {

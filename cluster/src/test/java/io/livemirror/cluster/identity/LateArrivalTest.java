@@ -70,7 +70,8 @@ class LateArrivalTest {
             String name = "later_" + index;
             late.update(editor -> editor.addSchema(name));
         }
-        new StoreProbe(copy).writeArrival(1, late.getCatalog().clusterId() + " copy");
+        new StoreProbe(copy)
+                .writeArrival(1, new StoreProbe.Arrival(late.getCatalog().clusterId() + " copy", "", true));
         new CatalogService(copy).update(editor -> editor.updateIdentity(ClusterIdentity::withNewIncarnation));
         return late.getCatalog();
     }

@@ -32,11 +32,14 @@ record ConfiguredStoreLocation(NodeConfig config) implements StoreLocation {
 
     @Override
     public @Nullable Mount findMount() throws IOException {
-        return config.s3() != null
-                ? null
-                : new Mount(
-                        String.valueOf(Files.getAttribute(getDirectory(), "unix:dev")),
-                        getDirectory().toRealPath().toString());
+        if (config.s3() != null) {
+            return null;
+        }
+        long deviceNumber = (Long) Files.getAttribute(getDirectory(), "unix:dev");
+        return new Mount(
+                String.valueOf(deviceNumber),
+                getDirectory().toRealPath().toString(),
+                BlockDevices.SYSTEM.findVolumeId(deviceNumber));
     }
 
     /** A tool that keeps modification times makes files that were created after their last change. */
