@@ -9,7 +9,7 @@ the original rates. So a case that did not repeat is not ruled out.
 | K44: the store fills with deleted objects | The same run replaced about 600 MB of rows five times. | Inconclusive: the store had 1,003 MiB after 3.4 GB of changes, and was still growing, as was the rate. By reading, a silent replica delays deletion by 2 minutes. |
 | K10, K38: a stall or failed queries after a kill | `tools/repro/log/random_history.py --seed 9 --s3`, also with `--faults kill,resize` and `--faults kill` | All nodes were ready and fresh only 35 to 89 s after a fault, and queries failed with `72000` and `57014`. Commit 17b64a14 took over 100 s. The load average was above 100, and the cause was not separated from that. |
 | K39: not fresh 180 s after a full restart | None: it needs 3.5 million changes per second. | Open |
-| K45: the simulator runs out of heap | Reproduced with log pressure, and read from heap dumps. | The scratch arrays of a thread's `ChangeReplayer` kept row groups, and through them 16 earlier clusters. Each seed now has its own thread. The process-wide `FooterBudget`, which is newer, was then found to keep clusters too. |
+| K45: the simulator runs out of heap | Reproduced with log pressure, and read from heap dumps. | The scratch arrays of a thread's `ChangeReplayer` kept row groups, and through them 16 earlier clusters. Each seed now has its own thread. The process-wide `FooterBudget`, which is newer, kept clusters too until it held footers weakly. One JVM of 1.5 GB now runs 1,000 seeds, or 60 with log pressure. |
 | K46: a slow first query, and a failing broadcast | Only read | A broadcast above 256 MiB still fails with `54000`, as documented. The slow query was not attempted. |
 
 ## The simulator's speed

@@ -14,8 +14,6 @@ final class FollowerRole {
     private long acknowledgedIndex;
     private int acknowledgedFlags;
     private boolean hasDiverged;
-    private long catchUpIndex;
-    private long catchUpMissingCount = Long.MAX_VALUE;
 
     FollowerRole(RaftGroup group, GroupLog log, int leaderId) {
         this.group = group;
@@ -65,23 +63,6 @@ final class FollowerRole {
         // New entries are acknowledged when they are durable, and a message that only advances the commit index never.
         resultDue |= append.entries().isEmpty() && append.commitIndex() <= group.getCommitIndex();
         return true;
-    }
-
-    /**
-     * Returns whether this confirmed member has reached {@code leaderCommitIndex}, or has reached an earlier one without getting
-     * closer. One whose disk is slower than the writer never reaches the latest.
-     */
-    boolean finishCatchUp(long leaderCommitIndex) {
-        if (group.getCommitIndex() < catchUpIndex) {
-            return false;
-        }
-        long missingCount = leaderCommitIndex - group.getCommitIndex();
-        if (missingCount <= 0 || missingCount >= catchUpMissingCount) {
-            return true;
-        }
-        catchUpIndex = leaderCommitIndex;
-        catchUpMissingCount = missingCount;
-        return false;
     }
 
     /** Returns whether this member and the leader have different entries of this term. */

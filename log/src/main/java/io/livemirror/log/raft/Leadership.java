@@ -70,6 +70,10 @@ final class Leadership {
         return hasWorkingMajority(log.getVoterIds()) && hasWorkingMajority(findVotersForPendingChange());
     }
 
+    boolean hasAbsentVoter() {
+        return followers.stream().anyMatch(follower -> !follower.responsive && isVoter(follower));
+    }
+
     boolean hasPendingMembershipChange() {
         return hasPendingMembershipChange;
     }

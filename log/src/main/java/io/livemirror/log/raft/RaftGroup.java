@@ -42,12 +42,16 @@ public final class RaftGroup {
     private long commitIndex;
     private boolean joined;
     private boolean caughtUp;
+    private @Nullable CatchUpProgress catchUp;
     private long consumedIndex;
     private boolean hasApplicationBackpressure;
     private boolean isWriterStopped;
     private boolean isConnectorCutOff;
     private ApplicationState applicationState = ApplicationState.ABSENT;
     private @Nullable Delegation delegation;
+    /** The leader's request to stop the writer, if it has arrived before the delegating entry. */
+    private Message.@Nullable Notice earlyNotice;
+
     private long confirmedIndex;
     private long delegatedTerm = -1;
     private long delegationIndex;
@@ -164,6 +168,11 @@ public final class RaftGroup {
         return leadership != null && leadership.hasQuorum();
     }
 
+    /** Returns whether this member leads, and some voter does not respond. */
+    public boolean hasAbsentVoter() {
+        return leadership != null && leadership.hasAbsentVoter();
+    }
+
     /** Returns whether this member counts in quorums: a restarted one does so only after a leader confirms it. */
     public boolean isConfirmed() {
         return log.isConfirmed();
@@ -196,6 +205,10 @@ public final class RaftGroup {
         delegatedTerm = isDelegated ? getTerm() : -1;
         if (isDelegated && findDelegation() == null && log.getVoterIds().contains(node.getNodeId())) {
             delegation = new Delegation(this, node);
+            if (earlyNotice != null && earlyNotice.term() == getTerm()) {
+                delegation.onNotice(getLeaderId(), earlyNotice);
+            }
+            earlyNotice = null;
         }
     }
 
@@ -674,6 +687,8 @@ public final class RaftGroup {
         Delegation current = findDelegation();
         if (current != null) {
             current.onNotice(senderId, notice);
+        } else if (senderId == getLeaderId()) {
+            earlyNotice = MemberFlags.contains(notice.flags(), MemberFlags.STOPS_WRITER) ? notice : null;
         }
     }
 
@@ -697,12 +712,12 @@ public final class RaftGroup {
         long verifiedCommitIndex = Math.min(append.commitIndex(), followerRole.getVerifiedIndex());
         commitIndex = Math.max(
                 commitIndex, Math.max(verifiedCommitIndex, log.getSnapshot().index()));
-        // Only a confirmed member knows that its leader is not obsolete, and only a leader that has committed in its
-        // own term knows everything that was committed before.
-        caughtUp |= isConfirmed()
-                && followerRole.finishCatchUp(append.commitIndex())
-                && commitIndex >= Math.min(confirmedIndex, log.getLastIndex())
-                && log.getEntryTerm(commitIndex) == getTerm();
+        // Only a confirmed member knows that its leader is not obsolete.
+        if (isConfirmed() && !caughtUp) {
+            catchUp = catchUp == null ? new CatchUpProgress(log) : catchUp;
+            caughtUp = catchUp.finishCatchUp(commitIndex, append.commitIndex(), node.getNowNanos())
+                    && commitIndex >= Math.min(confirmedIndex, log.getLastIndex());
+        }
     }
 
     private void onRemove(Message.Remove remove) {
@@ -714,6 +729,7 @@ public final class RaftGroup {
 
     void revokeConfirmation() {
         log.setConfirmed(false);
+        catchUp = null;
         incarnation = node.getRandom().nextLong() | 1;
     }
 

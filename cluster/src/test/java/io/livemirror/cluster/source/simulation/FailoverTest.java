@@ -13,11 +13,18 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long faults delay visibility, in simulated time, and what restarted members may do. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class FailoverTest {
+    @Parameter
+    int featureLevel;
+
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final Scheduler scheduler = cluster.scheduler;
     private SimulatedSender sender;
@@ -27,8 +34,10 @@ class FailoverTest {
 
     @BeforeEach
     void startSource() {
-        cluster.raiseFeatureLevel();
-        scheduler.runFor(100 * Scheduler.MILLISECOND);
+        if (featureLevel == 2) {
+            cluster.raiseFeatureLevel();
+            scheduler.runFor(100 * Scheduler.MILLISECOND);
+        }
         cluster.sendIntervalNanos = 4 * Scheduler.MILLISECOND;
         sender = cluster.addSender();
         cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
@@ -117,9 +126,11 @@ class FailoverTest {
     void senderWithoutBandwidthForThreeCopiesRelaysAndStillHidesAStall() {
         sender.client.itemNanos = 3 * Scheduler.MILLISECOND / 2;
         scheduler.runFor(45 * Scheduler.SECOND);
-        // A random burst of fragments can queue for 50 ms even as one copy, which no delivery mode avoids.
         sender.client.maxSingleCopyQueueNanos = 0;
-        assertThat(measureMaximumLagMillis() - sender.client.maxSingleCopyQueueNanos / Scheduler.MILLISECOND)
+        long lagMillis = measureMaximumLagMillis();
+        assertThat(lagMillis).isLessThan(50);
+        // A random burst of fragments queues even as one copy, which no delivery mode avoids.
+        assertThat(lagMillis - sender.client.maxSingleCopyQueueNanos / Scheduler.MILLISECOND)
                 .isLessThan(20);
         leader.process.pause();
         scheduler.schedule(200 * Scheduler.MILLISECOND, leader.process::resume);

@@ -50,6 +50,31 @@ class MembershipTest {
     }
 
     @Test
+    void votersChangeAfterOneSealUnderBackpressure() {
+        moveAndSettle(List.of(1, 2, 3));
+        cluster.objectStore.failureProbability = 1;
+        RaftGroup group = cluster.getNode(1).findGroup(sender.sourceId);
+        for (int attemptCount = 0; !group.hasBackpressure() || sender.isSaving(); attemptCount++) {
+            assertThat(attemptCount).isLessThan(10_000);
+            // Replay can stop before the log is full. A new epoch acknowledges the backlog, which frees the window.
+            if (!sender.isSaving() && !group.hasBackpressure()) {
+                sender.reconnect();
+            }
+        }
+        // A leader whose replay fails in the outage transfers its leadership.
+        RaftGroup leader = cluster.findLeader(sender.sourceId).findGroup(sender.sourceId);
+        cluster.moveSource(sender.sourceId, List.of(1, 2, 4));
+        cluster.waitUntil("the change is pending", leader::hasPendingMembershipChange);
+        long previousTerm = leader.getTerm();
+        cluster.waitUntil("the next epoch is open", () -> leader.getTerm() > previousTerm && leader.isDelegated());
+
+        assertThat(leader.getLog().getVoterIds()).contains(4);
+
+        cluster.objectStore.failureProbability = 0;
+        cluster.checkConvergence();
+    }
+
+    @Test
     void votersChangeAfterOneSealIfTheSenderCannotCloseItsEpoch() {
         moveAndSettle(List.of(1, 2, 3));
         assertThat(sender.isSaving()).isTrue();
