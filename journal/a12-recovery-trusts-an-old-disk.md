@@ -25,7 +25,12 @@ command trust it. That member now counts as a witness only if another voter's po
 the group, and the chosen log reaches every commit index that it has heard of. A voter whose process has ended counts again only with the witness's
 help, so nothing was saved since. A time stamp on the disk would not do: a snapshot at the moment of a partition equals a crash at that moment.
 
-**What remains.** The evidence is a refused connection, which a firewall that rejects the peer port can also cause. And the witness can lack the last
+**A firewall that rejects.** It causes the same refusals as the end of a process (`--in-place --reject`), and no packet tells the witness which it is. So the other side leaves
+evidence: a leader with an absent voter records its commit position in the object store (`CommitRecorder`), and a chosen log that ends before one may have lost transactions.
+The first record follows within 50 ms, and the interval grows to 5 s in four minutes. With current disks no record is ahead of the logs, so this refuses nothing that is safe.
+`RecoveryEvidenceTest.firewallThatRejectsConnectionsDoesNotProveThatTheOthersHaveStopped` tests it.
+
+**What remains.** Behind such a firewall, a copy still passes if it was taken after the last record, or the leader had no object store. And the witness can lack the last
 milliseconds before the process ended. So whenever a restarted member is involved, the message still says that nothing is lost only if its disk is current.
 
 **Test.** `RecoveryEvidenceTest.restartedMembersDoNotProveThatAStoppedOneHasNothingMore` and `memberThatWasCutOffDoesNotProveThatARestartedOneHasItsDisk`. Two tests of the longest log ran the

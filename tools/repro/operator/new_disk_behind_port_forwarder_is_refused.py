@@ -20,7 +20,7 @@ class PortForwarder(PeerProxy):
     """Forwards one port of ADVERTISED_HOST to the same port of 127.0.0.1."""
 
     def __init__(self, port: int) -> None:
-        self.target_port, self.link, self.blocked_links = port, (0, 0), set()
+        self.target_port, self.link, self.blocked_links, self.sockets = port, (0, 0), set(), set()
         self.listener = socket.create_server((ADVERTISED_HOST, port))
         start_thread(self.accept_connections)
 

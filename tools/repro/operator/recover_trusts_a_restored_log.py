@@ -2,6 +2,7 @@
 """Like recover_trusts_an_old_disk.py, but node 3 keeps running while it is cut off, so not every reachable member has restarted.
 
 --control keeps the current log of node 2. --in-place overwrites the files, so that nothing reveals the copy, as with a block-level one.
+--reject cuts node 3 off by refusing connections, as if the other processes had ended.
 """
 
 import shutil
@@ -24,6 +25,9 @@ def main() -> tuple[bool, str]:
         log_directory = cluster.directory / "node-2" / "log"
         shutil.copytree(log_directory, cluster.directory / "snapshot")
         cluster.blocked_links |= {(1, 3), (3, 1), (2, 3), (3, 2)}
+        rejecting_proxies = [cluster.peer_proxies[link] for link in cluster.blocked_links if "--reject" in sys.argv]
+        for proxy in rejecting_proxies:
+            proxy.reject_connections()
         source.restart_sender(1)
         source.insert_rows(300, 100)
         source.ingest.kill()
@@ -33,6 +37,8 @@ def main() -> tuple[bool, str]:
         elif not IS_CONTROL:
             shutil.rmtree(log_directory)
             shutil.copytree(cluster.directory / "snapshot", log_directory)
+        for proxy in rejecting_proxies:
+            proxy.start_listening()
         cluster.blocked_links -= {(2, 3), (3, 2)}
         cluster.start_nodes(2)
         cluster.wait_for_sql(2)

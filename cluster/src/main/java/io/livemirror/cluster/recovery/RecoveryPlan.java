@@ -2,6 +2,7 @@ package io.livemirror.cluster.recovery;
 
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.CommitPosition;
 import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
@@ -25,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reports those of the reachable members
  * @param checkpoint the snapshot that replaces the logs, or null to continue the longest log
+ * @param commits what the nodes have {@linkplain CommitRecorder recorded}, for all sources
  */
 record RecoveryPlan(
         SourceDefinition source,
         List<MemberReport> reports,
         Set<Integer> reachableNodeIds,
-        @Nullable SourceSnapshot checkpoint) {
+        @Nullable SourceSnapshot checkpoint,
+        List<CommitPosition> commits) {
     /** Returns null if the source needs no recovery. Throws if it has neither a usable log nor a usable checkpoint. */
     static @Nullable RecoveryPlan create(
             SourceDefinition source,
@@ -67,7 +70,12 @@ record RecoveryPlan(
         }
         return hasQuorum && isLogUsable
                 ? null
-                : new RecoveryPlan(source, reports, reachableNodeIds, isLogUsable ? null : newest.lowerBound());
+                : new RecoveryPlan(
+                        source,
+                        reports,
+                        reachableNodeIds,
+                        isLogUsable ? null : newest.lowerBound(),
+                        CommitRecorder.readPositions(snapshots.objectStore()));
     }
 
     /** Returns whether a leader reports a quorum, or one that sent no report is followed by enough voters to have one. */
@@ -220,6 +228,9 @@ record RecoveryPlan(
                 || GroupRecovery.computeEpoch(longest.lastTerm()) < longest.epoch()
                 || unknownCount >= Math.min(2, longest.voterIds().size())
                 || hasDivergentLogs()
+                || commits.stream()
+                        .anyMatch(commit -> commit.sourceId() == source.id()
+                                && commit.isAfter(longest.lastTerm(), longest.lastIndex()))
                 || (unknownCount > 0 && !hasWitness(longest));
     }
 

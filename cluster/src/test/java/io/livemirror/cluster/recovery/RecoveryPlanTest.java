@@ -36,7 +36,7 @@ class RecoveryPlanTest {
         RecoveryPlan plan = createPlan(0);
         SourceDefinition recovered = plan.source().withPlacement(new Placement(NODE_IDS, List.of(1), List.of(1), 1));
 
-        assertThat(new RecoveryPlan(recovered, plan.reports(), Set.of(2), null).listNeededNodeIds())
+        assertThat(new RecoveryPlan(recovered, plan.reports(), Set.of(2), null, List.of()).listNeededNodeIds())
                 .containsExactly(1);
     }
 
@@ -69,6 +69,6 @@ class RecoveryPlanTest {
                 false,
                 false,
                 new MemberReport.RaftState(1, true, 0, true, 0, false));
-        return new RecoveryPlan(source, List.of(report), Set.of(2), null);
+        return new RecoveryPlan(source, List.of(report), Set.of(2), null, List.of());
     }
 }

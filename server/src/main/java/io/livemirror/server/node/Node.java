@@ -17,6 +17,7 @@ import io.livemirror.cluster.placement.LoadReport;
 import io.livemirror.cluster.placement.ReplicaShortage;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
+import io.livemirror.cluster.recovery.CommitRecorder;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.recovery.RecoveryService;
 import io.livemirror.cluster.recovery.SourceRecovery;
@@ -178,6 +179,9 @@ final class Node {
                 security != null)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
         addService(Balancer.start(catalogs, transport, () -> host.callNode(LoadReport::collect)));
+        addService(new CommitRecorder(
+                        objectStore, transport.getLocalNodeId(), () -> host.callNode(SourceNode::listPartialCommits))
+                .startPolling());
         PeerCalls peerCalls = new PeerCalls(transport);
         SourceRecovery recovery =
                 RecoveryService.start(catalogs, peerCalls, host, new StoredSnapshots(objectStore, storage));

@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.CheckpointReport;
+import io.livemirror.cluster.source.CommitPosition;
 import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestService;
 import io.livemirror.cluster.source.IngestStream;
@@ -255,6 +256,18 @@ public final class SourceNode implements IngestService, ServingStores {
     public List<MemberReport> describeLogs() {
         return replicas.entrySet().stream()
                 .map(entry -> entry.getValue().getRecovery().describeLog(servesAllTables(entry.getKey())))
+                .toList();
+    }
+
+    /** Returns the last commit of each source that this node leads without one of its voters. */
+    public List<CommitPosition> listPartialCommits() {
+        return replicas.values().stream()
+                .map(SourceReplica::getGroup)
+                .filter(group -> group.hasAbsentVoter() && catalog.features().hasLevel2())
+                .map(group -> new CommitPosition(
+                        group.getGroupId(),
+                        group.getLog().getEntryTerm(group.getCommitIndex()),
+                        group.getCommitIndex()))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.cluster.recovery.CommitRecorder;
 import io.livemirror.cluster.recovery.RecoveryRequest;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.objectstore.MemoryObjectStore;
@@ -34,6 +35,42 @@ class RecoveryEvidenceTest {
 
         assertThat(operator.runCommand(RecoveryRequest.ALL_SOURCES)).isEmpty();
         assertThat(sender.isSaving()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void firewallThatRejectsConnectionsDoesNotProveThatTheOthersHaveStopped(int cutOffId) {
+        startSource(4);
+        SimulatedNode absent = cluster.getNode(4 - cutOffId);
+        SimulatedNode restarted = cluster.getNode(2);
+        cluster.raiseFeatureLevel();
+        // A checkpoint would reveal the old disk too.
+        cluster.objectStore.failureProbability = 1;
+        scheduler.runFor(100 * Scheduler.MILLISECOND);
+        sender.client.blockedNodeIds.add(cutOffId);
+        for (SimulatedNode node : List.of(absent, restarted)) {
+            SimulatedProcess process = node.process;
+            CommitRecorder recorder = new CommitRecorder(
+                    cluster.objectStore.reliableStore, node.id, process.sourceNode::listPartialCommits);
+            scheduler.repeat(CommitRecorder.POLL_INTERVAL.toNanos(), () -> process.runTask(recorder::recordCommits));
+            cluster.network.rejectConnections(cutOffId, node.id);
+        }
+        scheduler.runFor(100 * Scheduler.MILLISECOND);
+        SimulatedDisk oldDisk = restarted.disk.copy();
+        assertThat(sender.isSaving()).isTrue();
+        scheduler.runFor(Scheduler.SECOND);
+        absent.kill();
+        restarted.kill();
+        cluster.objectStore.failureProbability = 0;
+        cluster.network.heal();
+        restarted.disk = oldDisk;
+        restarted.start();
+
+        assertThatThrownBy(() -> operator.runCommand(RecoveryRequest.ALL_SOURCES))
+                .hasMessageEndingWith("--lost-nodes " + absent.id);
+        sender.client.blockedNodeIds.clear();
+        absent.start();
+        cluster.checkConvergence();
     }
 
     @Test

@@ -56,11 +56,7 @@ final class SimulatedNetwork {
                 long lastMessageNanos = lastDeliveryNanos.getOrDefault(new Link(nodeId, peer.nodeId), 0L);
                 scheduler.schedule(
                         Math.max(drawDelayNanos(), lastMessageNanos - scheduler.getNowNanos()),
-                        () -> peer.executor.execute(
-                                () -> peer.receivers.values().forEach(receiver -> {
-                                    receiver.onRefused(nodeId);
-                                    receiver.onDisconnected(nodeId);
-                                })));
+                        () -> peer.reportRefusal(nodeId));
             }
         }
     }
@@ -73,6 +69,13 @@ final class SimulatedNetwork {
     void partition(int firstId, int secondId) {
         block(firstId, secondId);
         block(secondId, firstId);
+    }
+
+    /** Like {@link #partition}, by a firewall that resets the connections and refuses new ones. */
+    void rejectConnections(int firstId, int secondId) {
+        partition(firstId, secondId);
+        endpoints.get(firstId).reportRefusal(secondId);
+        endpoints.get(secondId).reportRefusal(firstId);
     }
 
     void heal() {
@@ -91,6 +94,13 @@ final class SimulatedNetwork {
         Endpoint(int nodeId, Executor executor) {
             this.nodeId = nodeId;
             this.executor = executor;
+        }
+
+        void reportRefusal(int peerId) {
+            executor.execute(() -> receivers.values().forEach(receiver -> {
+                receiver.onRefused(peerId);
+                receiver.onDisconnected(peerId);
+            }));
         }
 
         @Override
