@@ -151,7 +151,7 @@ final class Delegation {
     /** A member that waits alone gets the entries from the others, so these limits stop a writer only together. */
     boolean hasBackpressure() {
         return countPeersWithFlag(MemberFlags.LOG_FULL) > peers.size() / 2
-                || countPeersWithFlag(MemberFlags.STOPS_WRITER) > 0
+                || countPeersWithFlag(MemberFlags.STOPS_WRITER | MemberFlags.LACKS_MEMORY) > 0
                 || log.countBytes(Math.min(group.getCommitIndex(), log.getDurableIndex()), log.getLastIndex())
                         >= group.getWindowBytes();
     }
@@ -251,6 +251,16 @@ final class Delegation {
 
     private static boolean needsRelay(Peer peer) {
         return peer.responsive && peer.lastIndex > 0 && !peer.hasFlag(MemberFlags.DIRECT);
+    }
+
+    boolean awaitsReservation(boolean includesUnknown) {
+        boolean isAwaiting = false;
+        for (Peer peer : peers) {
+            boolean isVoter = peer.hasFlag(MemberFlags.CHECKS_MEMORY) || (includesUnknown && peer.lastIndex == 0);
+            boolean hasReserved = peer.hasFlag(MemberFlags.RESERVED_NEXT_ENTRY) && peer.lastIndex == log.getLastIndex();
+            isAwaiting |= peer.responsive && isVoter && !hasReserved;
+        }
+        return isAwaiting && !hasPeerAhead();
     }
 
     boolean hasPeerAhead() {

@@ -17,7 +17,7 @@ final class MemberFlags {
     /** It is stopping or its disk is stalled. */
     static final int AVOIDS_LEADERSHIP = 1 << 4;
 
-    /** It asks all members to delay new data: for its application, or because an open transaction exhausts its node. */
+    /** It asks all members to delay new data: for its application if it leads, or because an open transaction exhausts its node. */
     static final int STOPS_WRITER = 1 << 5;
 
     /** Its node is rebuilding the application of some group, or has just finished. */
@@ -42,6 +42,12 @@ final class MemberFlags {
 
     /** The writer has given it and the leader different entries. */
     static final int DIVERGED = 1 << 15;
+
+    /** See {@link MemoryVotes} for this flag and the next two. */
+    static final int CHECKS_MEMORY = 1 << 16;
+
+    static final int RESERVED_NEXT_ENTRY = 1 << 17;
+    static final int LACKS_MEMORY = 1 << 18;
 
     private MemberFlags() {}
 

@@ -45,7 +45,7 @@ public final class RaftGroup {
     private @Nullable CatchUpProgress catchUp;
     private long consumedIndex;
     private boolean hasApplicationBackpressure;
-    private boolean isWriterStopped;
+    private final MemoryVotes memoryVotes = new MemoryVotes(this);
     private boolean isConnectorCutOff;
     private ApplicationState applicationState = ApplicationState.ABSENT;
     private @Nullable Delegation delegation;
@@ -255,15 +255,8 @@ public final class RaftGroup {
         hasApplicationBackpressure = isApplied;
     }
 
-    /** Sets whether this member, which delays a writer's entry itself, asks the other voters to delay new data too. */
-    public void setWriterStopped(boolean isStopped) {
-        isWriterStopped = isStopped;
-    }
-
-    /** Returns whether another voter of a delegated log has reported an entry that this member lacks. */
-    public boolean hasPeerAhead() {
-        Delegation current = findDelegation();
-        return current != null && current.hasPeerAhead();
+    public MemoryVotes getMemoryVotes() {
+        return memoryVotes;
     }
 
     /** Sets whether another member would lead better, because this node's connector cannot reach its database. */
@@ -670,7 +663,8 @@ public final class RaftGroup {
                 | (writerContact.isSteady(node.getNowNanos()) ? MemberFlags.HEARS_WRITER : MemberFlags.LACKS_WRITER)
                 | (current != null && current.isDirect() ? MemberFlags.DIRECT : 0)
                 | (current != null && current.isLagging() ? MemberFlags.AVOIDS_LEADERSHIP : 0)
-                | (isWriterStopped || (hasApplicationBackpressure && leadership != null) ? MemberFlags.STOPS_WRITER : 0)
+                | memoryVotes.computeFlags()
+                | (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)
                 | (isConnectorCutOff ? MemberFlags.CONNECTOR_CUT_OFF : 0)
                 | (followerRole != null && followerRole.hasDiverged() ? MemberFlags.DIVERGED : 0)
                 | (isConfirmed() ? MemberFlags.CONFIRMED : 0);

@@ -52,6 +52,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private final WatermarkExchange exchange;
     private final ClusterPins pins;
     private final IngestEnvironment ingestEnvironment;
+    private final IntHashSet restoringSourceIds = new IntHashSet();
     private final ObjectService objects;
     private final Set<SenderLink> senderLinks = new LinkedHashSet<>();
 
@@ -345,6 +347,18 @@ public final class SourceNode implements IngestService, ServingStores {
 
     boolean isClosed() {
         return closed;
+    }
+
+    void setRestoring(int sourceId, boolean isRestoring) {
+        if (isRestoring) {
+            restoringSourceIds.add(sourceId);
+        } else {
+            restoringSourceIds.remove(sourceId);
+        }
+    }
+
+    boolean hasRestoringReplica() {
+        return !restoringSourceIds.isEmpty();
     }
 
     IngestEnvironment getIngestEnvironment() {

@@ -1,0 +1,52 @@
+package io.livemirror.log.raft;
+
+/** What the voters of a delegated log tell each other about their application's memory for the writer's next entry. */
+public final class MemoryVotes {
+    private final RaftGroup group;
+    private int flags;
+    private long reservedIndex;
+
+    MemoryVotes(RaftGroup group) {
+        this.group = group;
+    }
+
+    /**
+     * Sets this member's vote.
+     *
+     * @param checksMemory whether the others should wait for its reservations
+     * @param newReservedIndex the last entry that it has reserved memory for
+     */
+    public void setOwnVote(boolean checksMemory, boolean lacksMemory, long newReservedIndex) {
+        flags = (checksMemory ? MemberFlags.CHECKS_MEMORY : 0) | (lacksMemory ? MemberFlags.LACKS_MEMORY : 0);
+        reservedIndex = newReservedIndex;
+    }
+
+    int computeFlags() {
+        return flags | (reservedIndex == group.getLog().getLastIndex() + 1 ? MemberFlags.RESERVED_NEXT_ENTRY : 0);
+    }
+
+    /** Returns whether another voter has reported an entry that this member lacks. */
+    public boolean hasPeerAhead() {
+        Delegation delegation = group.findDelegation();
+        return delegation != null && delegation.hasPeerAhead();
+    }
+
+    public boolean hasCheckingPeer() {
+        return hasPeerWithFlag(MemberFlags.CHECKS_MEMORY);
+    }
+
+    public boolean hasPeerWithoutMemory() {
+        return hasPeerWithFlag(MemberFlags.LACKS_MEMORY);
+    }
+
+    /** Returns whether a responsive peer has yet to reserve the next entry. One without a notice counts if {@code includesUnknown}. */
+    public boolean awaitsReservation(boolean includesUnknown) {
+        Delegation delegation = group.findDelegation();
+        return delegation != null && delegation.awaitsReservation(includesUnknown);
+    }
+
+    private boolean hasPeerWithFlag(int flag) {
+        Delegation delegation = group.findDelegation();
+        return delegation != null && delegation.countPeersWithFlag(flag) > 0;
+    }
+}
