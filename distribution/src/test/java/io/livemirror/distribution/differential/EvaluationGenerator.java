@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 final class EvaluationGenerator {
     private final Random random;
     private int aliasCount;
-    private boolean hasVolatileGuards = true;
 
     private EvaluationGenerator(long seed) {
         random = new Random(new SplittableRandom(seed).nextLong());
@@ -166,17 +165,20 @@ final class EvaluationGenerator {
                 "SELECT l.id, r.id FROM %2$s FULL JOIN b r ON r.k = l.k AND r.y > %1$s",
                 "SELECT l.id, r.id FROM %2$s %6$s JOIN c r ON coalesce(%3$s, 0) = 0 OR r.k = %5$s",
                 "SELECT l.id, r.id FROM %2$s %6$s JOIN c r ON CASE WHEN r.id < %3$s THEN r.k = %5$s END",
+                "SELECT l.id, r.id FROM %2$s %7$s JOIN b r ON r.k = l.k AND CASE WHEN r.x < %3$s THEN r.y > %5$s END",
+                "SELECT l.id, r.id FROM %2$s %7$s JOIN b r ON r.x = %3$s AND (r.x = 0 OR r.y > %5$s) WHERE l.id IS DISTINCT FROM 2",
+                "SELECT l.id, r.id FROM b r %7$s JOIN %2$s ON r.x = %3$s AND (r.x > 0 AND r.y > %5$s) IS NOT TRUE",
+                "SELECT l.id, (SELECT max(CASE WHEN r.id < %3$s THEN %5$s END) + count(*) FROM c r) FROM %2$s",
+                "SELECT l.id, (SELECT count(*) FROM c r WHERE r.id >= coalesce(%3$s, 0) OR r.k < %5$s) FROM %2$s",
                 "SELECT r.id, (SELECT max(%1$s) FROM %2$s WHERE l.k = r.k) FROM b r",
                 "WITH w AS (SELECT l.id, %1$s AS v FROM %2$s) SELECT w.id, u.v FROM w JOIN w u ON u.id = w.v");
-        // A volatile condition does not guard a subquery in the condition of an outer join.
-        hasVolatileGuards = !statement.matches(".*(LEFT|FULL) JOIN.*");
         return statement.formatted(
                 generateGuardedValue(divisor, 2),
                 from,
                 divisor,
                 generateGuardedValue(divisor, 1),
                 generateFallibleValue(divisor, 2),
-                choose("INNER", "LEFT", "RIGHT"));
+                choose("INNER", "LEFT", "RIGHT"), choose("LEFT", "RIGHT", "FULL"));
     }
 
     /** Returns an integer that evaluates its fallible part only if {@code divisor} is positive, or for no row. */
@@ -200,7 +202,7 @@ final class EvaluationGenerator {
                         "coalesce(%1$s, 0) > 0",
                         "coalesce(%1$s, 0) > 2",
                         "(%1$s IN (1, 3)) IS TRUE",
-                        "coalesce(%1$s, 0) > " + (hasVolatileGuards ? "random()" : "1"),
+                        "coalesce(%1$s, 0) > random()",
                         "coalesce(%1$s, 0) > (SELECT min(id) FROM c)",
                         "EXISTS (SELECT FROM c g WHERE g.id < %1$s)")
                 .formatted(divisor);

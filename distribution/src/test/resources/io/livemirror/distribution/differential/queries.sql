@@ -322,3 +322,25 @@ SELECT p.n FROM (SELECT row_number() OVER () AS n FROM c) p, (SELECT row_number(
 SELECT (SELECT y FROM a WHERE a.id = l.k) FROM large l GROUP BY (SELECT x FROM a WHERE a.id = l.k)
 SELECT (SELECT y FROM a WHERE id = l.k) FROM large l GROUP BY (SELECT y FROM b WHERE id = l.k)
 SELECT id, x > 0 AND (k, 6 / x) IN (SELECT k, y FROM a), x = 0 OR (y, 6 / x) NOT IN (SELECT y, x FROM b WHERE b.k = l.k) FROM large l
+
+-- A guarded subquery of exactly one row, which no row evaluates
+SELECT id FROM a WHERE id >= 0 OR (SELECT count(*)::integer + 1 FROM c WHERE c.id < 3 AND a.k IS NOT NULL) > k
+SELECT id, (SELECT count(*) FROM b WHERE b.id >= a.id OR (SELECT count(*)::integer + 1 FROM c WHERE c.id = a.id) > b.k) FROM a
+SELECT id FROM a WHERE id >= 0 OR (SELECT a.k + count(*)::integer FROM c) > k
+SELECT l.id, (SELECT max(CASE WHEN r.id < l.k THEN (SELECT 6 / m.y FROM large m WHERE m.y + 1 = l.k + 1 ORDER BY 1 LIMIT 1) END) FROM c r) FROM large l
+
+-- Guards in the condition of an outer join
+SELECT l.id, r.id FROM a l LEFT JOIN b r ON l.id = r.id AND CASE WHEN l.id > random() THEN EXISTS (SELECT FROM c WHERE id = 1 / l.id) END
+SELECT l.id, r.id FROM a l FULL JOIN b r ON l.id = r.id AND CASE WHEN r.id > 0 THEN EXISTS (SELECT FROM c WHERE id = 6 / l.id) END
+SELECT l.id, r.id FROM a l RIGHT JOIN b r ON l.id = r.id AND (r.id = 0 OR EXISTS (SELECT FROM c WHERE id = 6 / l.id)) WHERE l.x IS NULL
+SELECT l.id, r.id FROM a l FULL JOIN b r ON l.id = r.id AND (r.id = 0 OR EXISTS (SELECT FROM c WHERE id = 6 / l.id)) WHERE l.id < 5 AND r.x IS NULL
+SELECT l.id, r.id FROM a l FULL JOIN b r ON l.id = r.id AND (r.id = 0 OR EXISTS (SELECT FROM c WHERE id = 6 / l.id)) WHERE r.id < 5 AND l.x IS NULL
+SELECT l.k, r.k FROM (SELECT k, 1 / id AS unread FROM a) l FULL JOIN (SELECT k FROM large) r ON l.k = r.k AND (r.k = 0 OR (SELECT 6 / l.k) > 2)
+SELECT l.id, r.id, s.id FROM a l LEFT JOIN b r ON l.id = r.id AND (r.id = 0 OR (SELECT 6 / l.id) > 1) FULL JOIN c s ON s.id = r.id AND (s.id = 0 OR (SELECT 6 / r.id) > 2)
+SELECT l.id, r.id FROM a l LEFT JOIN LATERAL (SELECT id FROM b WHERE b.id = l.id LIMIT 1) r ON r.id = 0 OR (SELECT 6 / l.id) > 1
+SELECT o.id, (SELECT count(r.id) FROM a l LEFT JOIN b r ON r.k = l.k AND (r.x = 1 OR (SELECT 6 / l.id) > 1) WHERE l.id = o.id) FROM c o WHERE o.id > 0
+SELECT l.id, CASE WHEN r.id > 0 THEN (SELECT sum(6 / c.id) FROM c WHERE c.id = r.id) END FROM a l LEFT JOIN b r ON l.id = r.id AND (r.id = 0 OR (SELECT 6 / l.id) > 1)
+WITH RECURSIVE t (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM t LEFT JOIN b r ON r.id = n AND (r.id = 0 OR (SELECT 6 / n) > 1) WHERE n < 5) TABLE t
+
+-- Only an aggregate's argument reads a column of materialized outer rows
+SELECT l.id, (SELECT max(CASE WHEN r.id < l.y THEN 6 / l.y END) FROM c r) FROM (SELECT * FROM c WHERE random() < 2) l

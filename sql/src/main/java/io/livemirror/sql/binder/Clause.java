@@ -3,6 +3,8 @@ package io.livemirror.sql.binder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.sql.ast.ExpressionNode;
+import io.livemirror.sql.ast.ExpressionNode.Logical;
 import io.livemirror.sql.logical.ColumnSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -26,11 +28,41 @@ record Clause(
         @Nullable OuterJoin outerJoin) {
     static final Clause CONSTANT = ofScalar("a constant expression");
 
-    /** What one enclosing expression requires. {@code isConditional} is false for AND and OR. */
+    /** What one enclosing expression requires. {@code isConditional} is false for the conjuncts of a join, whose order is not defined. */
     record Conditions(Supplier<List<Expression>> supplier, boolean isConditional) {}
 
     /** The columns of an outer join's inputs. The left input of a FULL JOIN counts as the preserved one. */
-    record OuterJoin(ColumnSet preservedColumns, ColumnSet optionalColumns, boolean isFull) {}
+    static final class OuterJoin {
+        final ColumnSet preservedColumns;
+        final ColumnSet optionalColumns;
+
+        /** Whether a guard must be computed for each pair of rows; see {@link PairwiseOuterJoin}. */
+        boolean needsPairs;
+
+        private final ExpressionNode condition;
+
+        OuterJoin(ColumnSet preservedColumns, ColumnSet optionalColumns, ExpressionNode condition) {
+            this.preservedColumns = preservedColumns;
+            this.optionalColumns = optionalColumns;
+            this.condition = condition;
+        }
+
+        boolean spansInputs(ColumnSet columns) {
+            return columns.intersects(preservedColumns) && columns.intersects(optionalColumns);
+        }
+
+        /** Returns whether the operands of {@code logical} are conjuncts of the join's condition. */
+        boolean isConjunction(Logical logical) {
+            return containsConjunction(condition, logical);
+        }
+
+        private static boolean containsConjunction(ExpressionNode node, Logical logical) {
+            return node instanceof Logical parent
+                    && parent.isAnd()
+                    && (parent.equals(logical)
+                            || parent.operands().stream().anyMatch(operand -> containsConjunction(operand, logical)));
+        }
+    }
 
     Clause(String name, @Nullable SelectCalls selectCalls, boolean allowsWindows, boolean allowsSets) {
         this(name, selectCalls, allowsWindows, allowsSets, List.of(), null);
@@ -57,13 +89,16 @@ record Clause(
     }
 
     /** Returns the clause of an operand of AND or OR that is not the first. */
-    Clause addLogicalGuard(Supplier<List<Expression>> guard) {
+    Clause addLogicalGuard(Logical logical, Supplier<List<Expression>> guard) {
         return new Clause(
                 name,
                 selectCalls,
                 allowsWindows,
                 allowsSets,
-                Stream.concat(guards.stream(), Stream.of(new Conditions(guard, false)))
+                Stream.concat(
+                                guards.stream(),
+                                Stream.of(
+                                        new Conditions(guard, outerJoin == null || !outerJoin.isConjunction(logical))))
                         .toList(),
                 outerJoin);
     }
@@ -72,7 +107,7 @@ record Clause(
         return guards.stream().flatMap(guard -> guard.supplier.get().stream()).toList();
     }
 
-    /** Returns the guards that come from CASE, COALESCE or FILTER. */
+    /** Returns the guards other than the conjuncts of a join. */
     List<Expression> listConditionalGuards() {
         return guards.stream()
                 .filter(Conditions::isConditional)

@@ -192,8 +192,9 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
                 new GuardedOperands(this, operand -> logical.isAnd() ? new Expression.Not(operand) : operand);
         for (int index = 0; index < logical.operands().size(); index++) {
             int earlierCount = index;
-            Clause operandClause =
-                    index == 0 ? clause : clause.addLogicalGuard(() -> operands.listContinuations(earlierCount));
+            Clause operandClause = index == 0
+                    ? clause
+                    : clause.addLogicalGuard(logical, () -> operands.listContinuations(earlierCount));
             operands.addOperand(withClause(operandClause)
                     .bindCondition(logical.operands().get(index), logical.isAnd() ? "AND" : "OR"));
         }

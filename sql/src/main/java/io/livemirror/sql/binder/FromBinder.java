@@ -120,14 +120,22 @@ final class FromBinder {
                 : new Clause.OuterJoin(
                         (type == JoinType.RIGHT ? right : left).plan.getOutputColumns(),
                         (type == JoinType.RIGHT ? left : right).plan.getOutputColumns(),
-                        type == JoinType.FULL);
+                        join.condition());
         ExpressionBinder binder =
                 new ExpressionBinder(context, outerScope.createChild(ranges, columns), Clause.ofJoin(outerJoin));
         Expression condition = outerJoin == null
                 ? binder.bindFilter(join.condition(), "JOIN/ON")
                 : binder.bindCondition(join.condition(), "JOIN/ON");
-        return new BoundFrom(
-                createJoin(type, left.plan, right.plan, Expressions.splitConjuncts(condition)), ranges, columns);
+        List<Expression> conjuncts = Expressions.splitConjuncts(condition);
+        LogicalNode plan = outerJoin != null && outerJoin.needsPairs
+                ? PairwiseOuterJoin.createPlan(
+                        type == JoinType.FULL ? type : JoinType.LEFT,
+                        (type == JoinType.RIGHT ? right : left).plan,
+                        (type == JoinType.RIGHT ? left : right).plan,
+                        (first, second) -> createJoin(JoinType.INNER, first, second, conjuncts),
+                        context.allocator)
+                : createJoin(type, left.plan, right.plan, conjuncts);
+        return new BoundFrom(plan, ranges, columns);
     }
 
     private LogicalNode createJoin(

@@ -49,10 +49,13 @@ final class GuardedOperands {
         return conditions;
     }
 
-    /** A guard evaluates an operand a second time, so a volatile one becomes a column. An outer join cannot compute one per pair. */
+    /** A guard evaluates an operand a second time, so a volatile one becomes a column. */
     private Expression shareOperand(int index) {
-        if (ExpressionProperties.isVolatile(operands.get(index))
-                && binder.clause().outerJoin() == null) {
+        if (ExpressionProperties.isVolatile(operands.get(index))) {
+            Clause.OuterJoin outerJoin = binder.clause().outerJoin();
+            if (outerJoin != null) {
+                outerJoin.needsPairs = true;
+            }
             List<Expression> conditions = new ArrayList<>(binder.clause().listGuards());
             conditions.addAll(continuations.subList(0, index));
             operands.set(

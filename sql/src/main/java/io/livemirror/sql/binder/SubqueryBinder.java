@@ -8,7 +8,6 @@ import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
-import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
@@ -108,8 +107,8 @@ final class SubqueryBinder {
     }
 
     /**
-     * In an outer join's condition, a subquery joins one input if it can. Its guard then lacks the conditions that read the other, and
-     * the later ones that could fail without those. If such a condition comes from CASE or COALESCE, the join becomes lateral instead.
+     * In an outer join's condition, a subquery joins one input if it can. Its guard then lacks the join's conjuncts that read the other, and
+     * the later ones that could fail without those. With any other guard on that input, it joins the pairs of rows instead.
      */
     private List<Expression> listGuards(Join join, LogicalNode plan) {
         Clause clause = binder.clause();
@@ -120,13 +119,18 @@ final class SubqueryBinder {
         ColumnSet columns = context.pendingOperators
                 .findInputColumns(join.membershipTests())
                 .unite(plan.getFreeColumns());
-        if (!outerJoin.isFull()) {
-            columns = columns.unite(context.pendingOperators.findInputColumns(clause.listConditionalGuards()));
+        List<Expression> conditionalGuards = clause.listConditionalGuards();
+        columns = columns.unite(context.pendingOperators.findInputColumns(conditionalGuards));
+        // Listing a volatile guard sets needsPairs too.
+        List<Expression> allGuards = clause.listGuards();
+        outerJoin.needsPairs |= !conditionalGuards.isEmpty() && outerJoin.spansInputs(columns);
+        if (outerJoin.needsPairs) {
+            return allGuards;
         }
-        ColumnSet preserved = outerJoin.preservedColumns();
-        ColumnSet optional = outerJoin.optionalColumns();
+        ColumnSet preserved = outerJoin.preservedColumns;
+        ColumnSet optional = outerJoin.optionalColumns;
         // A subquery that reads neither input joins the one that its innermost guard reads.
-        for (Expression guard : clause.listGuards().reversed()) {
+        for (Expression guard : allGuards.reversed()) {
             ColumnSet guardColumns = context.pendingOperators.findInputColumns(List.of(guard));
             if (!columns.intersects(preserved.unite(optional))
                     && guardColumns.intersects(preserved) != guardColumns.intersects(optional)) {
@@ -137,12 +141,14 @@ final class SubqueryBinder {
                 !columns.intersects(optional) ? optional : columns.intersects(preserved) ? ColumnSet.EMPTY : preserved;
         List<Expression> guards = new ArrayList<>();
         boolean isComplete = true;
-        for (Expression guard : clause.listGuards()) {
-            if (ExpressionProperties.isVolatile(guard)
-                    || context.pendingOperators.findInputColumns(List.of(guard)).intersects(unavailable)) {
+        for (Expression guard : allGuards) {
+            if (context.pendingOperators.findInputColumns(List.of(guard)).intersects(unavailable)) {
                 isComplete = false;
             } else if (isComplete || !Expressions.canFail(guard)) {
                 guards.add(guard);
+            } else if (conditionalGuards.contains(guard)) {
+                outerJoin.needsPairs = true;
+                return allGuards;
             }
         }
         return guards;

@@ -4,6 +4,7 @@ import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.plan.JoinType;
 import io.livemirror.execution.plan.WindowFrame;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
@@ -126,6 +127,7 @@ public final class LogicalNode {
     public List<ColumnReference> listOutputColumns(ColumnSet required) {
         return listDefinedColumns().stream()
                 .filter(getOutputColumns().intersect(required)::contains)
+                .distinct()
                 .toList();
     }
 
@@ -185,6 +187,17 @@ public final class LogicalNode {
     public boolean isDependentJoin() {
         return operator instanceof Join
                 && getSecondInput().getFreeColumns().intersects(getInput().getOutputColumns());
+    }
+
+    /** Returns whether each output row extends one input row of a pairwise {@link LogicalOperator.With}, independently of the others. */
+    public boolean isPairwiseLeftJoin() {
+        return operator instanceof LogicalOperator.With with
+                && with.isPairwise()
+                && getInput().operator instanceof Window
+                && getSecondInput().operator instanceof Join join
+                && (join.type() == JoinType.LEFT || join.type() == JoinType.INNER)
+                && getSecondInput().getInput().operator instanceof LogicalOperator.CteScan scan
+                && scan.cteId() == with.cteId();
     }
 
     /** Returns the columns that the inputs must supply if {@code requiredOutputs} of this node are used. */

@@ -138,9 +138,15 @@ public sealed interface LogicalOperator {
      * Outputs the second input, whose {@link CteScan}s read {@code values} of the first.
      *
      * @param materialized null unless the query chose
+     * @param isPairwise whether the first input numbers the rows of one input of an outer join. One scan then has the ids of {@code values}.
      */
     record With(
-            int cteId, List<Expression> values, @Nullable Boolean materialized) implements LogicalOperator {}
+            int cteId, List<Expression> values, @Nullable Boolean materialized, boolean isPairwise)
+            implements LogicalOperator {
+        public With(int cteId, List<Expression> values, @Nullable Boolean materialized) {
+            this(cteId, values, materialized, false);
+        }
+    }
 
     record CteScan(int cteId, List<ColumnReference> columns) implements LogicalOperator {}
 

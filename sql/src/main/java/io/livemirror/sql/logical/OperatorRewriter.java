@@ -106,7 +106,7 @@ public record OperatorRewriter(
             case RecursiveUnion union ->
                 new RecursiveUnion(
                         union.cteId(), union.isAll(), mapColumns(union.columns()), mapLists(union.inputValues()));
-            case With with -> new With(with.cteId(), mapList(with.values()), with.materialized());
+            case With with -> new With(with.cteId(), mapList(with.values()), with.materialized(), with.isPairwise());
             case Exchange exchange ->
                 new Exchange(
                         mapList(exchange.keys()),

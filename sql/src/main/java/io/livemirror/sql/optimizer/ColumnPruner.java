@@ -1,5 +1,6 @@
 package io.livemirror.sql.optimizer;
 
+import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.ColumnSet;
@@ -8,6 +9,7 @@ import io.livemirror.sql.logical.LogicalOperator;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
+import io.livemirror.sql.logical.LogicalOperator.CteScan;
 import io.livemirror.sql.logical.LogicalOperator.DistinctOn;
 import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Join;
@@ -29,6 +31,10 @@ final class ColumnPruner {
     }
 
     private static LogicalNode pruneNode(LogicalNode node, ColumnSet required, boolean isOrderRequired) {
+        if (node.getOperator() instanceof With with && with.isPairwise()) {
+            return prunePairwiseInput(
+                    with, node.getInput(), pruneNode(node.getSecondInput(), required, false), required);
+        }
         LogicalOperator operator = pruneOperator(node.getOperator(), required);
         if (isRedundant(operator, node, required, isOrderRequired)) {
             return pruneNode(node.getInput(), required, isOrderRequired);
@@ -51,6 +57,29 @@ final class ColumnPruner {
                         && pruned.getSecondInput().listExpressions().stream().noneMatch(bind::isReadBy)
                 ? pruned.getSecondInput()
                 : pruned;
+    }
+
+    /** Materializes only the columns of {@code input} that {@code body} or its consumer reads. */
+    private static LogicalNode prunePairwiseInput(With with, LogicalNode input, LogicalNode body, ColumnSet required) {
+        ColumnSet usedColumns = required.unite(ColumnSet.of(body.listExpressions()));
+        List<CteScan> scans = body.listOperators().stream()
+                .filter(operator -> operator instanceof CteScan scan && scan.cteId() == with.cteId())
+                .map(CteScan.class::cast)
+                .toList();
+        List<Integer> indexes = IntStream.range(0, with.values().size())
+                .filter(index -> scans.stream()
+                        .anyMatch(scan -> usedColumns.contains(scan.columns().get(index))))
+                .boxed()
+                .toList();
+        List<Expression> values = indexes.stream().map(with.values()::get).toList();
+        return LogicalNode.of(
+                new With(with.cteId(), values, true, true),
+                pruneNode(input, ColumnSet.of(values), false),
+                body.rewriteBottomUp(node -> node.getOperator() instanceof CteScan scan && scans.contains(scan)
+                        ? LogicalNode.of(new CteScan(
+                                scan.cteId(),
+                                indexes.stream().map(scan.columns()::get).toList()))
+                        : node));
     }
 
     private static LogicalOperator pruneOperator(LogicalOperator operator, ColumnSet required) {

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns dependent joins into ordinary ones. A join that stays dependent runs its right input once per left row. */
-record Decorrelator(ColumnAllocator allocator) {
+record Decorrelator(ColumnAllocator allocator, FallibleSubqueries subqueries) {
     LogicalNode decorrelatePlan(LogicalNode plan) {
         return plan.rewriteBottomUp(node -> node.getOperator() instanceof Join join
                 ? decorrelateJoin(join, node.getInput(), node.getSecondInput())
@@ -39,7 +39,13 @@ record Decorrelator(ColumnAllocator allocator) {
         } else if (join.type() == JoinType.LEFT && join.conjuncts().isEmpty() && right.hasExactlyOneRow()) {
             return decorrelateJoin(join.withType(JoinType.INNER), left, right);
         } else if (!node.isDependentJoin()) {
-            return node;
+            // A guarded subquery loses its only row if no outer row passes the guard, and the outer rows must remain.
+            return join.type() == JoinType.INNER
+                            && join.conjuncts().isEmpty()
+                            && right.hasExactlyOneRow()
+                            && subqueries.isGuarded(left, right)
+                    ? LogicalNode.of(join.withType(JoinType.LEFT), left, right)
+                    : node;
         }
         LogicalNode independent = join.type() == JoinType.INNER ? moveAboveInnerJoin(left, right) : null;
         if (independent != null) {

@@ -103,6 +103,12 @@ final class FallibleSubqueries {
         return guard == null ? null : new SubqueryRestriction(outer, guard, required, allocator);
     }
 
+    /** Returns whether {@code inner} is a subquery that can fail, and that only some rows of {@code outer} evaluate. */
+    boolean isGuarded(LogicalNode outer, LogicalNode inner) {
+        Expression guard = findGuard(outer, inner);
+        return guard != null && !guard.equals(Literal.TRUE);
+    }
+
     /** After decorrelation: skips a subquery that still runs for each outer row, for the rows that do not pass its guard. */
     LogicalNode protectDependentJoins(LogicalNode plan) {
         return plan.rewriteBottomUp(node -> {

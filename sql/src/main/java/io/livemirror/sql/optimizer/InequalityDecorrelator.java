@@ -157,7 +157,7 @@ record InequalityDecorrelator(ColumnAllocator allocator, FallibleSubqueries subq
                     : joinRestrictedRows(
                             outer,
                             inner,
-                            required,
+                            required.unite(subquery.getFreeColumns()),
                             hasFallibleCall,
                             (outerRows, innerRows) -> new MergedInputs(
                                             outerRows, outerColumns, innerRows, condition, allocator)
@@ -180,7 +180,7 @@ record InequalityDecorrelator(ColumnAllocator allocator, FallibleSubqueries subq
         return joinRestrictedRows(
                 outer,
                 inner,
-                required,
+                required.unite(subquery.getFreeColumns()),
                 hasFallibleCall,
                 (outerRows, innerRows) -> LogicalNode.of(
                         aggregate,
@@ -248,7 +248,7 @@ record InequalityDecorrelator(ColumnAllocator allocator, FallibleSubqueries subq
                     : joinRestrictedRows(
                             outer,
                             inner,
-                            required,
+                            required.unite(rows.getFreeColumns()),
                             false,
                             (outerRows, innerRows) -> new MergedInputs(
                                             outerRows,
@@ -270,7 +270,7 @@ record InequalityDecorrelator(ColumnAllocator allocator, FallibleSubqueries subq
         return joinRestrictedRows(
                 outer,
                 inner,
-                required,
+                required.unite(rows.getFreeColumns()),
                 false,
                 (outerRows, innerRows) -> LogicalNode.of(
                                 new Join(type, inner.predicates()),

@@ -16,7 +16,7 @@ public final class Optimizer {
         // Pruning comes first so that a constant that fails, in a column that nothing reads, is never evaluated.
         plan = ExpressionSimplifier.simplifyPlan(ColumnPruner.prunePlan(plan, outputs));
         FallibleSubqueries subqueries = new FallibleSubqueries(allocator);
-        plan = new Decorrelator(allocator).decorrelatePlan(subqueries.recordSubqueries(plan));
+        plan = new Decorrelator(allocator, subqueries).decorrelatePlan(subqueries.recordSubqueries(plan));
         plan = PredicatePushdown.pushPredicates(OuterJoinSimplifier.simplifyJoins(plan));
         plan = subqueries.restrictJoins(plan, outputs);
         plan = new InequalityDecorrelator(allocator, subqueries).decorrelatePlan(plan, outputs);

@@ -64,6 +64,7 @@ final class PredicatePushdown {
                 pushThroughAssignments(
                         node, List.of(), conjuncts, node.getInput().getOutputColumns());
             case Limit limit when limit.equals(Limit.BARRIER) -> pushThroughBarrier(node, conjuncts);
+            case With _ when node.isPairwiseLeftJoin() -> pushIntoPreservedRows(node, conjuncts);
             case With _, BindReference _ ->
                 node.withInputs(pushPredicates(node.getInput()), pushConjuncts(node.getSecondInput(), conjuncts));
             case SetOperation operation
@@ -71,6 +72,18 @@ final class PredicatePushdown {
             case Join join -> pushIntoJoin(join, node.getInput(), node.getSecondInput(), conjuncts);
             default -> node.mapInputs(PredicatePushdown::pushPredicates).addFilter(conjuncts);
         };
+    }
+
+    /** Filters the preserved rows before they are numbered and materialized. */
+    private static LogicalNode pushIntoPreservedRows(LogicalNode with, List<Expression> conjuncts) {
+        LogicalNode numbered = with.getInput();
+        ColumnSet otherColumns =
+                with.getOutputColumns().subtract(numbered.getInput().getOutputColumns());
+        List<Expression> remaining = new ArrayList<>(conjuncts);
+        List<Expression> pushed = removeConjuncts(remaining, Predicate.not(otherColumns::isReadBy));
+        return with.withInputs(
+                numbered.withInputs(pushConjuncts(numbered.getInput(), pushed)),
+                pushConjuncts(with.getSecondInput(), remaining));
     }
 
     /** Pushes the conjuncts that cannot fail, also once the view's own expressions are substituted in them. */

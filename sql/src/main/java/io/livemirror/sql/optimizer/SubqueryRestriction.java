@@ -57,6 +57,9 @@ final class SubqueryRestriction {
     /** The guard, and the conjuncts of the join that read only the outer row. */
     private final List<Expression> outerConjuncts;
 
+    /** The columns of enclosing queries that the join's conjuncts read. They are constant during the join. */
+    private ColumnSet enclosingColumns = ColumnSet.EMPTY;
+
     private @Nullable CteScan materializedRows;
 
     SubqueryRestriction(LogicalNode outer, Expression guard, ColumnSet required, ColumnAllocator allocator) {
@@ -70,6 +73,7 @@ final class SubqueryRestriction {
     /** Restricts {@code inner}, which is joined on {@code conjuncts}. With {@code isOutputFallible}, its consumer can fail too. */
     LogicalNode restrictRows(LogicalNode inner, List<Expression> conjuncts, boolean isOutputFallible) {
         ColumnSet innerColumns = inner.getOutputColumns();
+        enclosingColumns = ColumnSet.of(conjuncts).subtract(innerColumns).subtract(outerColumns);
         List<Expression> repeatable = selectConjuncts(conjuncts, Predicate.not(ExpressionProperties::isVolatile));
         outerConjuncts.addAll(selectConjuncts(
                 repeatable, conjunct -> !innerColumns.isReadBy(conjunct) && !Guard.isFallible(conjunct)));
@@ -103,6 +107,12 @@ final class SubqueryRestriction {
         LogicalOperator operator = node.getOperator();
         if (operator instanceof RecursiveUnion || !Guard.isFallible(node)) {
             return new Rows(node, false);
+        }
+        if (node.isPairwiseLeftJoin()) {
+            LogicalNode preserved = node.getInput().getInput();
+            List<Expression> inputLinks = substituteLinks(node, links, preserved.getOutputColumns(), List.of());
+            LogicalNode rows = completeRestriction(restrictNode(preserved, inputLinks), inputLinks);
+            return new Rows(node.withInputs(node.getInput().withInputs(rows), node.getSecondInput()), false);
         }
         // The left input of a nested subquery's join has that subquery's outer rows.
         boolean isFallible = Guard.isFallible(operator);
@@ -191,7 +201,8 @@ final class SubqueryRestriction {
     }
 
     private boolean isOriented(Comparison comparison) {
-        return outerColumns.containsAll(ColumnSet.of(comparison.left())) && !outerColumns.isReadBy(comparison.right());
+        return outerColumns.containsAll(ColumnSet.of(comparison.left()).subtract(enclosingColumns))
+                && !outerColumns.isReadBy(comparison.right());
     }
 
     private LogicalNode completeRestriction(Rows rows, List<Expression> links) {
