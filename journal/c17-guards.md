@@ -9,7 +9,7 @@ Found by an independent test of SQL. Scripts: `tools/repro/sql/aggregate_filter_
 subquery that read an outer row. Plain comparisons stay join keys. A subquery reads its guard as a column, because a copy of the
 expression inside it would not match `GROUP BY`. Outside a filter, `OR` extracts only conjuncts that cannot fail.
 
-**Left.** An uncorrelated subquery runs even if no row needs it, and a volatile guard does not guard.
+Uncorrelated subqueries, volatile guards and outer joins needed [a second fix](h80-subqueries-on-unselected-rows.md).
 
 **Test.** The section "Guards" of `queries.sql`. **Cost.** A guard is evaluated twice.
 

@@ -18,13 +18,12 @@ zero for a group that no outer row selected. An uncorrelated subquery failed alt
 **Rejected.** Running a failed query again row by row makes a real error on a large table take hours. Copying the outer rows before predicate
 pushdown computes their keys for rows that a later filter removes. Errors as column values need new functions on every node.
 
-**Left.** In an outer join's `ON`, a subquery joins one input. A volatile condition does not guard it there, nor does one on the other input through
-`AND` or `OR`, or in a `FULL JOIN` (`tools/repro/sql/outer_join_guard_is_ignored.py`).
-
-About 35,000 comparisons with `-Dqueries.seed=101` gave no different rows, and 3 errors that PostgreSQL does not raise (generator seeds 3132000260,
-3134003073 and 3737004716). Each has nested subqueries, correlated by `t.x + 1 = l.k + 1`, under a `CASE` that reads both inputs of a `LEFT JOIN`. They are not fixed.
+**Outer joins.** In an outer join's `ON`, a subquery joined one input, so a volatile condition or one on the other input did not guard it
+(`tools/repro/sql/outer_join_guard_is_ignored.py`). `PairwiseOuterJoin` now plans such a join as an inner join, to which the numbered preserved rows are
+joined. Making the second input lateral, as `CASE` did before, cannot serve a `FULL JOIN`, and takes quadratic time. The conjuncts of `ON` itself
+have no defined order, as in PostgreSQL, so the usual `ON l.k = r.k AND r.x = (SELECT ...)` keeps its plan.
 
 **Test.** `QueryStructureTest`, with `-Dqueries.evaluationCount`.
 
 **Cost.** A correlated or guarded subquery that can fail, which includes integer arithmetic, reads its outer rows again. They are materialized on the
-gateway if a second run could give others. This was not timed.
+gateway if a second run could give others. The preserved rows of a pairwise outer join always are. This was not timed.
