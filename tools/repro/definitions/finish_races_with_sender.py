@@ -16,6 +16,7 @@ from cluster import encode_heartbeat, encode_transaction, get_micros, run_main, 
 def main() -> tuple[bool, str]:
     with start_cluster() as cluster, ThreadPoolExecutor() as executor, cluster.connect() as operator:
         cluster.execute("CREATE TABLE item (id int PRIMARY KEY)")
+        pending_count = 0
         for delay_millis in range(12):
             name = f"shard_{delay_millis}"
             state_query = f"SELECT state FROM system.sources WHERE name = '{name}'"
@@ -31,7 +32,13 @@ def main() -> tuple[bool, str]:
                 wait_until(lambda: cluster.execute(state_query).rows == [("finished",)], "the source is finished")
                 if cluster.execute(f"SELECT state FROM system.tables WHERE source_name = '{name}'").rows == [("loading",)]:
                     return False, f"a finished source has left its table loading: delay_millis={delay_millis}"
-        return True, "no FINISH left a table loading"
+            elif "the change is committed" in str(finish.exception()):
+                pending_count += 1
+                sender.send(encode_transaction(3, get_micros(), [{"op": "load_end", "table": "item"}]))
+                wait_until(lambda: cluster.execute(state_query).rows == [("finished",)], "the source is finished after its load")
+                if pending_count == 2:
+                    break
+        return True, f"no FINISH left a table loading; {pending_count=}"
 
 
 run_main("finish_races_with_sender", main)

@@ -78,6 +78,7 @@ public final class SqlService implements AutoCloseable {
                 environment.connectors(),
                 environment.watermarks(),
                 readiness::requireReady,
+                readiness::findLoadProblem,
                 new SourceFinisher(
                         environment.catalogService(),
                         environment.connectors(),

@@ -55,6 +55,7 @@ public final class SourceStatements {
     private final ConnectorHost connectors;
     private final ClusterWatermarks watermarks;
     private final BiConsumer<Catalog, SourceDefinition> readinessCheck;
+    private final SourceFinisher.ProblemFinder loadProblems;
     private final SourceFinisher finisher;
 
     /** {@code readinessCheck} fails for a staged source that would make queries fail. */
@@ -62,7 +63,9 @@ public final class SourceStatements {
             ConnectorHost connectors,
             ClusterWatermarks watermarks,
             BiConsumer<Catalog, SourceDefinition> readinessCheck,
+            SourceFinisher.ProblemFinder loadProblems,
             SourceFinisher finisher) {
+        this.loadProblems = loadProblems;
         this.finisher = finisher;
         this.readinessCheck = readinessCheck;
         this.connectors = connectors;
@@ -80,21 +83,39 @@ public final class SourceStatements {
                 cleanup.recordChanges(current, editor.getCatalog());
             });
             Catalog before = Objects.requireNonNull(base.get());
-            waitUntilFinished(before, after, warnings);
+            List<SourceDefinition> unfinished = waitUntilFinished(before, after);
             cleanup.completeChanges(after, warnings);
             waitUntilSaved(before, after, warnings);
+            unfinished.forEach(source -> reportPendingFinish(after, source, warnings));
         }
     }
 
-    private void waitUntilFinished(Catalog before, Catalog after, Consumer<String> warnings) {
+    /** A load is an error, because the operator must not take the sender away before its end. */
+    private void reportPendingFinish(Catalog catalog, SourceDefinition source, Consumer<String> warnings) {
+        String problem = source.origin() == null ? loadProblems.findProblem(catalog, source) : null;
+        if (problem != null) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the change is committed, but source \"%s\" is not finished yet, because %s; it is finished once its sender has completed its tables"
+                            .formatted(source.name(), problem));
+        }
+        if (!isFinished(source.id())) {
+            warnings.accept("source \"" + source.name() + "\" is finished once its log is available");
+        }
+    }
+
+    /** Returns the sources that are not finished within the timeout. */
+    private List<SourceDefinition> waitUntilFinished(Catalog before, Catalog after) {
+        List<SourceDefinition> unfinished = new ArrayList<>();
         long deadlineNanos = System.nanoTime() + FINISH_TIMEOUT_NANOS;
         for (SourceDefinition previous : before.sources().values()) {
             SourceDefinition current = after.sources().get(previous.id());
             boolean isFinishedNow = current != null && current.finished() && !previous.finished();
             if (isFinishedNow && !waitUntil(() -> isFinished(previous.id()), deadlineNanos)) {
-                warnings.accept("source \"" + previous.name() + "\" is finished once its log is available");
+                unfinished.add(previous);
             }
         }
+        return unfinished;
     }
 
     private SourceConnector getConnector(SourceOrigin origin) {

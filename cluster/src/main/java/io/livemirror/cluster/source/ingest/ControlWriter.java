@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Logs a leader's control entries in order, each exactly once, for as long as no other member can have led. During an epoch
@@ -48,6 +49,9 @@ public final class ControlWriter {
 
     private boolean isSplitting;
     private boolean hasPendingDefinitions;
+    private boolean isFinishPending;
+    /** The state at which replay has found no table loading or missing data, or null if its last check found one. */
+    private @Nullable SourceState completeState;
 
     private record Request(ControlToken token, LongConsumer indexListener) {}
 
@@ -111,9 +115,42 @@ public final class ControlWriter {
         }
         comparedCatalogVersion = catalog.version();
         SourceDefinition source = catalog.sources().get(group.getGroupId());
-        if (source != null && source.finished() && !definitions.finished()) {
-            submitEntry(new SourceEntry.Finish(), LogEntry.NO_BYTES, _ -> {});
+        isFinishPending = source != null && source.finished() && !definitions.finished();
+        // The catalog orders FINISH with the loads of a connector, but not with those of another sender.
+        if (source != null && source.origin() != null && isFinishPending) {
+            submitFinish();
         }
+    }
+
+    /** Returns whether the catalog's FINISH waits until the source's tables are complete at the end of its log. */
+    public boolean isFinishPending() {
+        return isFinishPending;
+    }
+
+    /** Records whether all tables were complete when replay had reached {@code state}. */
+    public void recordTableCheck(SourceState state, boolean isComplete) {
+        completeState = isComplete ? state : null;
+        group.markChanged();
+    }
+
+    /** Returns whether the log must take no transaction, so that replay reaches its end and the pending FINISH can follow. */
+    boolean blocksTransactions() {
+        return isFinishPending && completeState != null;
+    }
+
+    /** Submits the pending FINISH if the tables were complete after the log's last transaction. No epoch of a remote sender may be open. */
+    void trySubmitFinish() {
+        if (isFinishPending
+                && completeState != null
+                && completeState.progress().sequence()
+                        == tail.getState().progress().sequence()) {
+            submitFinish();
+        }
+    }
+
+    private void submitFinish() {
+        isFinishPending = false;
+        submitEntry(new SourceEntry.Finish(), LogEntry.NO_BYTES, _ -> {});
     }
 
     /** Returns whether the catalog has definitions that have not been submitted. */

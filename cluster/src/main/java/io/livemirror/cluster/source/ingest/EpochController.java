@@ -82,8 +82,9 @@ final class EpochController {
             if (local == null || !hasLocalSender || !local.isOpened()) {
                 closeEpoch();
             }
+            control.trySubmitFinish();
             control.appendEntries();
-            if (control.hasPendingDefinitions()) {
+            if (control.hasPendingDefinitions() || control.blocksTransactions()) {
                 return;
             }
             if (local != null && hasLocalSender && !local.isOpened()) {
@@ -201,6 +202,7 @@ final class EpochController {
         RemoteStream sender = streams.get(epoch.open().senderId());
         boolean needsClose = candidate != null
                 || hasLocalCandidate
+                || control.blocksTransactions()
                 || group.hasPendingMembershipChange()
                 || (!tail.hasDigest() && supportsDigests());
         if (needsClose && !hasSentOpened) {

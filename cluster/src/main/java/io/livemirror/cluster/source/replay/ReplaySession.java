@@ -138,6 +138,9 @@ public final class ReplaySession {
             if (isStalled() && appliedIndex < uploadTerm && uploadTerm <= group.getCommitIndex()) {
                 replayer.startUploadingEarly(uploadTerm);
             }
+            if (control != null && control.isFinishPending()) {
+                replayer.checkTables(control::recordTableCheck);
+            }
             boolean isDue = schedule.isDue(horizonMicros) && uploadTerm > 0;
             checkpointDueMicros = isDue ? Math.min(checkpointDueMicros, clock.getMicros()) : Long.MAX_VALUE;
             replayer.tick(horizonMicros, isDue && guard.permitsCheckpoint());

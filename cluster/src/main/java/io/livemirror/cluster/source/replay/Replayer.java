@@ -16,6 +16,7 @@ import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
+import io.livemirror.storage.TableState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -201,6 +203,16 @@ final class Replayer implements StoreListener {
     @Override
     public void onGarbageFound(GarbageObjects garbage) {
         report(() -> listener.onGarbageFound(garbage));
+    }
+
+    /** Passes the applied state, and whether no table is then loading or missing data, to {@code handler} on the log thread. */
+    void checkTables(BiConsumer<SourceState, Boolean> handler) {
+        execute(openStore -> {
+            SourceState state = appliedState;
+            boolean isComplete =
+                    openStore.getTableStatistics().stream().allMatch(table -> table.state() == TableState.READY);
+            report(() -> handler.accept(state, isComplete));
+        });
     }
 
     /** Runs {@code step}, then the queued work and the store's own work. */
