@@ -13,8 +13,13 @@ a whole drops the connection attempt, like a dead one (`tools/repro/operator/emp
 the silent members of one of its sources are a majority, and so may have the only copy of a transaction
 (`NodeRegistrationTest.idOfAnUnreachableMachineIsFreeOnlyIfItHasNoOnlyCopy`). Such a replacement needs a new id. Otherwise the takeover loses nothing.
 
+**Loopback addresses.** If both machines advertise one, the new node connected to itself, and took the refusal for the end of the other
+(`tools/repro/operator/empty_node_takes_a_loopback_id.py`). Such a node now records its machine, boot and network namespace in the store, and deletes that record when it stops.
+The record of another machine or container counts like an unreachable address (`closedLoopbackPortDoesNotFreeTheIdOfANodeOnAnotherMachine`). The remedy is to delete the record,
+because `cluster start` cannot choose other ids.
+
 **Rejected.** Refusing whenever the old address is unreachable would forbid replacing a dead machine under its id.
 
 **Test.** `NodeRegistrationTest.idOfASilentNodeIsFreeOnlyOnceItsPortIsClosed`.
 
-**Cost.** Up to 2 s more for a replacement's start.
+**Cost.** Up to 2 s more for a replacement's start. After a crash that loses the disks, a cluster with loopback addresses needs that deletion to start elsewhere.

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,8 @@ public final class NodeRegistration implements AutoCloseable {
     private final String storeName;
     private final String rollbackId;
     private final Duration probeTimeout;
+    private final boolean hasLoopbackAddress;
+    private boolean isRegistered;
     private String answeredRequest = "";
     private String previousFailure = "";
     private long pollCount;
@@ -78,6 +81,7 @@ public final class NodeRegistration implements AutoCloseable {
         this.identity = identity;
         probe = new StoreProbe(objectStore);
         nodeId = identity.node().id();
+        hasLoopbackAddress = isLoopback(identity.node());
         rollbackId = probe.readRollbackId();
         separateFromOriginal();
         if (!probe.readRollbackId().isEmpty()) {
@@ -138,6 +142,7 @@ public final class NodeRegistration implements AutoCloseable {
     /** Adds the node to the catalog. {@code fatalErrorHandler} must stop the process. */
     public void registerNode(Consumer<Throwable> fatalErrorHandler) throws IOException {
         claimNodeId();
+        isRegistered = true;
         long intervalMillis = StoreProbe.POLL_INTERVAL.toMillis();
         var _ = executor.scheduleWithFixedDelay(
                 () -> pollStore(fatalErrorHandler), 0, intervalMillis, TimeUnit.MILLISECONDS);
@@ -145,6 +150,9 @@ public final class NodeRegistration implements AutoCloseable {
 
     void claimNodeId() throws IOException {
         catalogs.update(this::putNode);
+        if (hasLoopbackAddress) {
+            probe.writeProcess(nodeId, NetworkStack.readLocal());
+        }
         StoreLocation.Mount mount = identity.storeLocation().findMount();
         if (mount != null) {
             probe.writeMount(nodeId, incarnationId, mount);
@@ -153,7 +161,22 @@ public final class NodeRegistration implements AutoCloseable {
 
     @Override
     public void close() {
+        if (isRegistered && hasLoopbackAddress && !executor.isShutdown()) {
+            CompletableFuture.runAsync(this::deleteProcessRecord, executor)
+                    .completeOnTimeout(null, CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
         executor.shutdown();
+    }
+
+    private void deleteProcessRecord() {
+        try {
+            // After a takeover, the record is another process's.
+            checkRegistration(catalogs.getCatalog());
+            probe.deleteProcess(nodeId);
+        } catch (IOException | RuntimeException e) {
+            LOGGER.debug("Keeping key={}: {}", StoreProbe.formatProcessKey(nodeId), e.toString());
+        }
     }
 
     private void separateFromOriginal() throws IOException {
@@ -374,6 +397,20 @@ public final class NodeRegistration implements AutoCloseable {
                                     + " A second cluster needs its own object_store")
                             .formatted(nodeId, registered.host(), registered.sqlPort(), nodeId));
         }
+        NetworkStack stack = isLoopback(registered) ? probe.findProcess(nodeId) : null;
+        if (stack != null && NetworkStack.readLocal().isSeparateFrom(stack) && mayHaveOnlyCopy(catalog)) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_IN_USE,
+                    ("object_store belongs to a cluster whose node %d, on another machine or in another container, is silent, but may only be paused and"
+                                    + " have the only copy of saved transactions. If it has ended for good, delete %s from object_store and start again."
+                                    + " A second cluster needs its own object_store")
+                            .formatted(nodeId, StoreProbe.formatProcessKey(nodeId)));
+        }
+    }
+
+    private static boolean isLoopback(NodeDefinition node) {
+        InetSocketAddress address = new InetSocketAddress(node.host(), node.peerPort());
+        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
     }
 
     /** Only a refused connection shows that a machine runs without its node. */

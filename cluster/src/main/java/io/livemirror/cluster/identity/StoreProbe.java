@@ -112,6 +112,29 @@ record StoreProbe(ObjectStore objectStore) {
                 : null;
     }
 
+    static String formatProcessKey(int nodeId) {
+        return KEY_PREFIX + "process-" + nodeId;
+    }
+
+    /** Records that {@code nodeId} runs in {@code stack}. */
+    void writeProcess(int nodeId, NetworkStack stack) throws IOException {
+        if (!stack.equals(findProcess(nodeId))) {
+            deleteProcess(nodeId);
+            objectStore.putIfAbsent(
+                    formatProcessKey(nodeId), encodeFields(stack.hostId(), stack.bootId(), stack.namespaceId()));
+        }
+    }
+
+    void deleteProcess(int nodeId) throws IOException {
+        objectStore.delete(formatProcessKey(nodeId));
+    }
+
+    @Nullable
+    NetworkStack findProcess(int nodeId) throws IOException {
+        String[] fields = readFields(formatProcessKey(nodeId), "", 3);
+        return fields.length == 3 ? new NetworkStack(fields[0], fields[1], fields[2]) : null;
+    }
+
     private static MemorySegment encodeFields(String... fields) {
         return MemorySegment.ofArray((HEADER + String.join("\n", fields)).getBytes(UTF_8));
     }

@@ -200,6 +200,37 @@ class NodeRegistrationTest {
         }
     }
 
+    @Test
+    void closedLoopbackPortDoesNotFreeTheIdOfANodeOnAnotherMachine() throws IOException {
+        startNode(store, ORIGINAL, createNode(1), "disk").update(editor -> editor.createSource("shard", false, null));
+        StoreProbe probe = new StoreProbe(store);
+        assertThat(probe.findProcess(1)).isEqualTo(NetworkStack.readLocal());
+        probe.writeProcess(1, new NetworkStack("other host", "other boot", ""));
+
+        assertThatThrownBy(() -> startNode(store, ORIGINAL, createNode(1), "empty"))
+                .hasMessageContaining("delete probes/process-1");
+
+        store.delete("probes/process-1");
+        assertThat(startNode(store, ORIGINAL, createNode(1), "empty")
+                        .getCatalog()
+                        .identity()
+                        .disks()
+                        .get(1)
+                        .id())
+                .isEqualTo("empty");
+    }
+
+    @Test
+    void containerHasAnotherLoopbackAddressButARebootedMachineHasNot() {
+        NetworkStack stack = new NetworkStack("host", "boot", "namespace");
+
+        assertThat(stack.isSeparateFrom(stack)).isFalse();
+        assertThat(stack.isSeparateFrom(new NetworkStack("host", "earlier boot", "other")))
+                .isFalse();
+        assertThat(stack.isSeparateFrom(new NetworkStack("host", "boot", "other")))
+                .isTrue();
+    }
+
     private CatalogService startNode(ObjectStore objects, StoreLocation location, NodeDefinition node, String diskId)
             throws IOException {
         CatalogService catalogs =
