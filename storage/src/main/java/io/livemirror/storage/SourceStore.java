@@ -3,6 +3,7 @@ package io.livemirror.storage;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.storage.memory.MetadataReservation;
 import io.livemirror.storage.object.ObjectName;
 import java.util.List;
 import java.util.Set;
@@ -166,11 +167,14 @@ public interface SourceStore extends AutoCloseable {
     /** Returns the objects of the last committed checkpoint, oldest first. Thread-safe. */
     List<ObjectName> listCommittedObjects();
 
-    /** Thread-safe. */
+    /** Returns the statistics of all tables, without their column ranges. Thread-safe. */
     List<TableStatistics> getTableStatistics();
 
     /** Returns the statistics of those of {@code tableIds} that the store has. Thread-safe. */
-    List<TableStatistics> getTableStatistics(Set<Integer> tableIds);
+    List<TableStatistics> getTableStatistics(Set<Integer> tableIds, boolean withColumnRanges);
+
+    /** Returns where this source's batches reserve their heap before they are logged. Thread-safe. */
+    MetadataReservation getMetadataReservation();
 
     /** Returns the size of all tables' data files, in constant time. Thread-safe. */
     long getFileBytes();

@@ -28,7 +28,7 @@ public final class ClusterStatistics {
 
     private static final int NODES_PER_AGE_STEP = 8;
 
-    private static final int MAX_ALWAYS_COLLECTED_TABLE_COUNT = 64;
+    static final int MAX_ALWAYS_COLLECTED_TABLE_COUNT = 64;
 
     /** A statement that asks for more tables than this, one by one, probably lists all of them. */
     private static final int MAX_EXTRA_REFRESH_COUNT = 32;
@@ -58,6 +58,9 @@ public final class ClusterStatistics {
 
     /** The refreshes of single other tables since then. */
     private final Map<Integer, CompletableFuture<Boolean>> extraRefreshes = new HashMap<>();
+
+    /** Among many tables a collection of all can outlast the refresh interval, so later refreshes share it. */
+    private CompletableFuture<Boolean> fullCollection = CompletableFuture.completedFuture(true);
 
     private long refreshStartNanos;
     private boolean hasStartedCollection;
@@ -125,8 +128,12 @@ public final class ClusterStatistics {
     private CompletableFuture<Boolean> startCollection(@Nullable Set<Integer> tableIds) {
         long timeoutMillis = hasStartedCollection ? MAX_WAIT_MILLIS : FIRST_WAIT_MILLIS;
         hasStartedCollection = true;
-        return CompletableFuture.supplyAsync(() -> collectSamples(tableIds), Thread::startVirtualThread)
-                .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS);
+        boolean isLarge = tableIds == null && exchange.getTableCount() > MAX_ALWAYS_COLLECTED_TABLE_COUNT;
+        CompletableFuture<Boolean> collection = isLarge && !fullCollection.isDone()
+                ? fullCollection
+                : CompletableFuture.supplyAsync(() -> collectSamples(tableIds), Thread::startVirtualThread);
+        fullCollection = isLarge ? collection : fullCollection;
+        return collection.copy().completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS);
     }
 
     private boolean collectSamples(@Nullable Set<Integer> tableIds) {

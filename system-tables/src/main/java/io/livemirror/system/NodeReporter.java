@@ -10,10 +10,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Answers status requests about this node. */
@@ -31,22 +29,18 @@ public final class NodeReporter {
 
         return new Report(
                 topic == Topic.NODE ? measureHealth() : null,
-                topic == Topic.STORES ? listTables(request.tableIds()) : Map.of(),
+                topic == Topic.STORES ? listTables(request) : Map.of(),
                 topic == Topic.STORES ? environment.connectors().listLocalStatuses() : List.of(),
                 topic == Topic.SESSIONS ? sessions.listSessions() : List.of(),
                 topic == Topic.PINS ? environment.gateway().listPins() : List.of(),
                 request.signal() == null ? null : sessions.applySignal(request.signal()));
     }
 
-    private Map<Integer, List<TableStatistics>> listTables(@Nullable Set<Integer> tableIds) {
-        Map<Integer, List<TableStatistics>> tables = new HashMap<>();
-        environment
-                .resources()
-                .stores()
-                .getStores()
-                .forEach((sourceId, store) -> tables.put(
-                        sourceId, tableIds == null ? store.getTableStatistics() : store.getTableStatistics(tableIds)));
-        return tables;
+    private Map<Integer, List<TableStatistics>> listTables(Request request) {
+        return TableReports.listTables(
+                environment.resources().stores().getStores(),
+                environment.catalogService().getCatalog().tables().keySet(),
+                request);
     }
 
     private NodeHealth measureHealth() {

@@ -4,7 +4,6 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.system.StatusMessage.Topic;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -41,7 +40,7 @@ public record SourceReadiness(StatusExchange exchange, NodeResources resources) 
 
     private @Nullable String findLastingProblem(Catalog catalog, Function<SourceRows, @Nullable String> finder) {
         for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(POLL_NANOS)) {
-            String problem = finder.apply(new SourceRows(catalog, exchange.collectReports(Topic.STORES)));
+            String problem = finder.apply(new SourceRows(catalog, exchange.collectSourceReports()));
             if (problem == null || System.nanoTime() - startNanos > TIMEOUT_NANOS) {
                 return problem;
             }

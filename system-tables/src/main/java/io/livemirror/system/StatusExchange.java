@@ -63,7 +63,7 @@ public final class StatusExchange {
     public SessionSignal.Result sendSignal(SessionSignal signal) {
         int nodeId = signal.processId() / SessionStatus.PROCESS_IDS_PER_NODE;
         Report report = catalogService.getCatalog().nodes().containsKey(nodeId)
-                ? collectReports(List.of(nodeId), new Request(Topic.SIGNAL, signal, null))
+                ? collectReports(List.of(nodeId), new Request(Topic.SIGNAL, signal, null, false))
                         .get(nodeId)
                 : null;
         return report == null || report.signalResult() == null ? SessionSignal.Result.NOT_FOUND : report.signalResult();
@@ -75,12 +75,19 @@ public final class StatusExchange {
 
     /** Blocks, and returns the reports of the nodes that answered by node id. */
     SortedMap<Integer, Report> collectReports(Topic topic) {
-        return collectReports(catalogService.getCatalog().nodes().keySet(), new Request(topic, null, null));
+        return collectReports(catalogService.getCatalog().nodes().keySet(), new Request(topic, null, null, false));
     }
 
     /** Collects the reports of the stores, with only the tables {@code tableIds} unless that is null. */
     SortedMap<Integer, Report> collectTableReports(@Nullable Set<Integer> tableIds) {
-        return collectReports(catalogService.getCatalog().nodes().keySet(), new Request(Topic.STORES, null, tableIds));
+        return collectReports(
+                catalogService.getCatalog().nodes().keySet(), new Request(Topic.STORES, null, tableIds, false));
+    }
+
+    /** Collects the reports of the stores, with only the tables that are loading or lack data. */
+    SortedMap<Integer, Report> collectSourceReports() {
+        return collectReports(
+                catalogService.getCatalog().nodes().keySet(), new Request(Topic.STORES, null, null, true));
     }
 
     int getTableCount() {

@@ -23,7 +23,8 @@ record StatusMessage(
     record Request(
             Topic topic,
             @Nullable SessionSignal signal,
-            @Nullable Set<Integer> tableIds) {}
+            @Nullable Set<Integer> tableIds,
+            boolean omitsReadyTables) {}
 
     /** One node's answer. Only the components of the request's topic are filled. */
     record Report(

@@ -47,7 +47,7 @@ public final class SystemTables {
     public List<Batch> readTable(String qualifiedName, Catalog catalog, RoleDefinition role) {
         List<VirtualRow> rows = switch (qualifiedName) {
             case "system.sources" ->
-                new SourceRows(catalog, exchange.collectReports(Topic.STORES))
+                new SourceRows(catalog, exchange.collectSourceReports())
                         .listSources(resources.sourceStatuses().get(), role);
             case "system.tables" -> new SourceRows(catalog, exchange.collectReports(Topic.STORES)).listTables();
             case "system.nodes" -> listNodes(catalog);

@@ -21,6 +21,7 @@ import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
 import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
+import io.livemirror.storage.memory.MetadataReservation;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.prefetch.BatchPrefetcher;
 import io.livemirror.storage.prefetch.DiskActivity;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 final class LocalSourceStore implements SourceStore {
     /** Observing a batch costs two system calls. */
     private static final int OBSERVED_BATCH_INTERVAL = 4;
+
+    /** A source whose watermark is further above the horizon does not hold it back. */
+    private static final long MAX_HORIZON_DISTANCE_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     private final SourceContext context;
     private final StoreListener listener;
@@ -59,6 +64,7 @@ final class LocalSourceStore implements SourceStore {
     private final CheckpointCoordinator checkpoints;
     private final DiskActivity diskActivity;
     private final BatchPrefetcher prefetcher;
+    private final MetadataReservation reservation;
     private int batchCount;
 
     LocalSourceStore(
@@ -73,6 +79,10 @@ final class LocalSourceStore implements SourceStore {
         this.listener = listener;
         deferredChanges = new DeferredChanges(context);
         tables = new SourceTables(context, deferredChanges);
+        reservation = new MetadataReservation(
+                context.budget().getMetadataBudget(),
+                tableId -> tables.findTable(tableId) != null,
+                this::isAheadOfHorizon);
         role = new UploaderRole(context.snapshots(), deferredChanges::coversUnreadableTables);
         this.diskActivity = diskActivity;
         prefetcher = new BatchPrefetcher(context, tables);
@@ -340,18 +350,29 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public List<TableStatistics> getTableStatistics() {
-        return getTableStatistics(listTableIds());
+        return getTableStatistics(listTableIds(), false);
     }
 
     @Override
-    public List<TableStatistics> getTableStatistics(Set<Integer> tableIds) {
+    public List<TableStatistics> getTableStatistics(Set<Integer> tableIds, boolean withColumnRanges) {
         return tableIds.stream()
                 .filter(tableId -> tables.findSchema(tableId) != null)
                 .map(tableId -> {
                     TableStore table = tables.findTable(tableId);
-                    return table == null ? TableStatistics.createEmpty(tableId) : table.computeStatistics();
+                    return table == null
+                            ? TableStatistics.createEmpty(tableId)
+                            : table.computeStatistics(withColumnRanges);
                 })
                 .toList();
+    }
+
+    @Override
+    public MetadataReservation getMetadataReservation() {
+        return reservation;
+    }
+
+    private boolean isAheadOfHorizon() {
+        return getWatermark() > getHorizon() + MAX_HORIZON_DISTANCE_MICROS;
     }
 
     @Override
@@ -361,6 +382,7 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public void close() {
+        reservation.close();
         tables.closeTables();
         deferredChanges.discardRecording();
         scheduler.close();

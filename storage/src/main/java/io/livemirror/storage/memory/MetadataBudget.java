@@ -7,15 +7,26 @@ import io.livemirror.core.memory.HeapShare;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the heap that a node's tables, open files and row bitmaps take. Those cannot be freed while their replica serves, so a replica
- * that does not fit fails, and the others go on. Thread-safe.
+ * Bounds the heap that a node's tables, open files and row bitmaps take. Those cannot be freed while their replica serves, so batches
+ * {@linkplain MetadataReservation reserve} them before they are logged. A replica that still does not fit fails, and the others go on. Thread-safe.
  */
 public final class MetadataBudget {
+    /** The objects of a table's store, of its maintenance and of its entry in a checkpoint. */
+    public static final int TABLE_BYTES = 4 << 10;
+    /** The objects of a row group and of its open file. */
+    public static final int ROW_GROUP_BYTES = 2 << 10;
+
+    /** Reservations leave this fraction of the limit to the batches that are saved before all members learn of a refusal. */
+    private static final int RESERVATION_MARGIN_DIVISOR = 8;
+    /** Only the sources that hold the horizon back get this further fraction, because they let the others free files. */
+    private static final int HORIZON_MARGIN_DIVISOR = 16;
+
     /** Running replicas may exceed the limit by this fraction, so that a restore that will fail does not stop them. */
     private static final int RUNNING_MARGIN_DIVISOR = 16;
 
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private long reservedBytes;
 
     public MetadataBudget(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -36,6 +47,18 @@ public final class MetadataBudget {
 
     public long getUsedBytes() {
         return usedBytes.get();
+    }
+
+    synchronized boolean tryReserve(long byteCount, boolean isAheadOfHorizon) {
+        long marginBytes =
+                limitBytes / RESERVATION_MARGIN_DIVISOR + (isAheadOfHorizon ? limitBytes / HORIZON_MARGIN_DIVISOR : 0);
+        boolean fits = usedBytes.get() + reservedBytes + byteCount <= limitBytes - marginBytes;
+        reservedBytes += fits ? byteCount : 0;
+        return fits;
+    }
+
+    synchronized void releaseReservation(long byteCount) {
+        reservedBytes -= byteCount;
     }
 
     /** Throws SQLSTATE 53200 unless a restore may open another file. */

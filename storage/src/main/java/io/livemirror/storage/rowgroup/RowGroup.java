@@ -2,6 +2,7 @@ package io.livemirror.storage.rowgroup;
 
 import io.livemirror.storage.history.DeletionChain;
 import io.livemirror.storage.history.HistorySnapshot;
+import io.livemirror.storage.memory.MetadataBudget;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.RangeObject;
 import java.lang.invoke.VarHandle;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowGroup {
     private static final AtomicLong NEXT_ID = new AtomicLong(1);
-    /** The objects of a row group and of its open file. */
-    private static final int FIXED_HEAP_BYTES = 2048;
 
     private final long id = NEXT_ID.getAndIncrement();
     private final long firstRowId;
@@ -336,12 +335,12 @@ public final class RowGroup {
 
     /** Returns the heap that the row group takes besides its values, its history and its file's footer. */
     public long estimateHeapBytes() {
-        return FIXED_HEAP_BYTES + (long) Long.BYTES * liveBits.length;
+        return MetadataBudget.ROW_GROUP_BYTES + (long) Long.BYTES * liveBits.length;
     }
 
-    /** Like {@link #estimateHeapBytes}, but 0 for a write buffer, whose own budget counts that. It never changes. */
+    /** Like {@link #estimateHeapBytes}, but for a write buffer only the objects of its future file. It never changes. */
     public long estimateMetadataBytes() {
-        return isCreatedForFile ? estimateHeapBytes() : 0;
+        return isCreatedForFile ? estimateHeapBytes() : MetadataBudget.ROW_GROUP_BYTES;
     }
 
     /** Returns the number of the first source version that has this row group. */

@@ -33,7 +33,8 @@ public final class TableCounters {
         }
     }
 
-    TableStatistics computeStatistics(TableSchema schema, TableVersion version, GroupTracker tracker) {
+    TableStatistics computeStatistics(
+            TableSchema schema, TableVersion version, GroupTracker tracker, boolean withColumnRanges) {
         RowGroupList groups = version.groups();
         TableEpoch epoch = version.epochs().getLast();
         GroupTracker.Totals totals = tracker.getTotals();
@@ -74,7 +75,7 @@ public final class TableCounters {
                 flushedBytes,
                 rewrittenBytes,
                 Math.max(0, deadFileRowCount - liveRowCount / 2),
-                sampleColumnRanges(schema, groups));
+                withColumnRanges ? sampleColumnRanges(schema, groups) : Map.of());
     }
 
     private static Map<Integer, ColumnStatistics> sampleColumnRanges(TableSchema schema, RowGroupList groups) {

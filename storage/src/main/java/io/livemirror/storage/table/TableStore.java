@@ -10,6 +10,7 @@ import io.livemirror.storage.index.IncompleteRuns;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.storage.memory.MetadataBudget;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.rowgroup.RowData;
@@ -42,9 +43,6 @@ public final class TableStore {
     private static final long FLOOR_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(1);
     /** A block of defaults of this many ASCII characters still fits a dictionary's path through the file writer. */
     private static final int MAX_COPIED_DEFAULT_LENGTH = 512;
-
-    /** The objects of a store, of its maintenance and of its entry in a checkpoint. */
-    private static final int FIXED_HEAP_BYTES = 4 << 10;
 
     private final SourceContext context;
     /** The size of the files of all tables of the source. */
@@ -87,7 +85,7 @@ public final class TableStore {
         version = new TableVersion(
                 RowGroupList.EMPTY, new IndexRun[0], 0, List.of(TableEpoch.INITIAL), timeline, changes, coder);
         context.snapshots().publishTable(id, version);
-        accountMetadata(FIXED_HEAP_BYTES);
+        accountMetadata(MetadataBudget.TABLE_BYTES);
     }
 
     private void accountMetadata(long byteCount) {
@@ -541,8 +539,8 @@ public final class TableStore {
     }
 
     /** Thread-safe; on another thread than the replay thread the counts can be slightly out of date. */
-    public TableStatistics computeStatistics() {
-        return counters.computeStatistics(schema, version, tracker);
+    public TableStatistics computeStatistics(boolean withColumnRanges) {
+        return counters.computeStatistics(schema, version, tracker, withColumnRanges);
     }
 
     /** Retires all parts. New pins must already be unable to see the table. */
