@@ -148,6 +148,7 @@ final class SourceReplica {
     /** Stops serving, and then runs {@code continuation} on a thread that may block. */
     void close(Runnable continuation) {
         publishStore(null);
+        node.setRestoring(definition.id(), false);
         node.getPins().removeReplica(definition.id());
         if (session == null) {
             node.getReplayEnvironment().restoreExecutor().execute(continuation);
@@ -196,9 +197,20 @@ final class SourceReplica {
         group.setApplicationState(computeApplicationState(), submittedIndex);
         group.setApplicationBackpressure(
                 cannotWriteCheckpoint() && group.computeOwnShare() > MAX_LOG_SHARE_WITHOUT_CHECKPOINT);
+        updateAdmission();
         ingest.advanceStreams(savedIndex, publishedStore != null || control != null ? savedState : SourceState.INITIAL);
         committed.truncate(Math.min(submittedIndex, group.computeReplicatedIndex()));
         node.getExchange().putReport(createReport());
+    }
+
+    private void updateAdmission() {
+        node.setRestoring(definition.id(), isAssignedToServe() && publishedStore == null && replayError == null);
+        SourceStore store = session == null ? null : session.findStore();
+        ingest.getAdmission()
+                .updateReplica(
+                        store == null ? null : store.getMetadataReservation(),
+                        session == null ? 0 : session.getAppliedIndex(),
+                        node.hasRestoringReplica());
     }
 
     private long computeHorizon(@Nullable SourceStore store) {
@@ -346,6 +358,7 @@ final class SourceReplica {
             error = session == null || replayError != null ? replayError : session.getCheckpointError();
         }
         error = error == null ? recovery.findError() : error;
+        error = error == null ? ingest.getAdmission().findError(node.getNodeId()) : error;
         error = error == null && group.isLeader() ? checkpointFailures.findError() : error;
         String stallError = stalls.findError(committed.getState(), session);
         // A gateway of release 0.3.0 would show this for a source that the other members keep saving.

@@ -17,12 +17,14 @@ final class BatchAppender {
     private final RaftGroup group;
     private final LogTail tail;
     private final IngestEnvironment environment;
+    private final MemoryAdmission admission;
     private @Nullable BackgroundValidation validation;
 
     /** The newest catalog that this member has seen without a definition that the log lacks. */
     private @Nullable Catalog loggedCatalog;
 
-    BatchAppender(RaftGroup group, LogTail tail, IngestEnvironment environment) {
+    BatchAppender(RaftGroup group, LogTail tail, IngestEnvironment environment, MemoryAdmission admission) {
+        this.admission = admission;
         this.group = group;
         this.tail = tail;
         this.environment = environment;
@@ -46,7 +48,7 @@ final class BatchAppender {
             return false;
         }
         ValidBatch valid = batch.valid;
-        if (valid != null && !checkBatch(batch, valid, catalog)) {
+        if (valid != null && !(checkBatch(batch, valid, catalog) && admission.tryAdmit(valid))) {
             return false;
         }
         List<SourceEntry.Changes> entries = valid == null

@@ -15,6 +15,7 @@ import io.livemirror.protocol.change.WrittenTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Checks, off the log thread, that one batch can be replayed. */
@@ -23,6 +24,8 @@ final class BatchValidator implements SchemaResolver {
 
     private final Catalog catalog;
     private final List<WrittenTable> tables = new ArrayList<>();
+    private final IntArrayList changedTableIds = new IntArrayList();
+    private int rowCount;
 
     BatchValidator(Catalog catalog) {
         this.catalog = catalog;
@@ -43,11 +46,14 @@ final class BatchValidator implements SchemaResolver {
         while (sequence.hasMoreTables()) {
             countChanges(sequence.readTables(), changeCounts);
         }
-        return new ValidBatch(batch.header(), changeCounts, tables, catalog, kept);
+        return new ValidBatch(
+                batch.header(), changeCounts, changedTableIds.toIntArray(), rowCount, tables, catalog, kept);
     }
 
-    private static void countChanges(ChangeBatch batch, int[] changeCounts) {
+    private void countChanges(ChangeBatch batch, int[] changeCounts) {
         for (TableChanges table : batch.tables()) {
+            changedTableIds.addInt(table.schema().id());
+            rowCount += table.rows().rowCount();
             for (int transactionIndex : table.transactionIndexes()) {
                 changeCounts[transactionIndex]++;
             }

@@ -29,6 +29,7 @@ public final class IngestCoordinator {
     private final LogTail tail;
     private final IngestEnvironment environment;
     private final BatchAppender appender;
+    private final MemoryAdmission admission;
     private final Map<Long, RemoteStream> streams = new LinkedHashMap<>();
     private final ItemMemory itemMemory;
     private @Nullable EpochController controller;
@@ -43,7 +44,12 @@ public final class IngestCoordinator {
         this.tail = tail;
         this.environment = environment;
         itemMemory = new ItemMemory(environment.itemWindow().createShare(group::markChanged), streams.values());
-        appender = new BatchAppender(group, tail, environment);
+        admission = new MemoryAdmission(group, tail, environment);
+        appender = new BatchAppender(group, tail, environment, admission);
+    }
+
+    public MemoryAdmission getAdmission() {
+        return admission;
     }
 
     public void attachLocalStream(LocalStream stream) {

@@ -11,15 +11,19 @@ import org.jspecify.annotations.Nullable;
  * A batch that can be replayed with the tables of {@code catalog}, which the log must define before it.
  *
  * @param changeCounts the number of changes of each transaction
+ * @param changedTableIds those of {@code tables} that have not been dropped
+ * @param rowCount the number of rows that the changes store
  * @param decoded the result of validation, if it is kept for this node's own replay
  */
 record ValidBatch(
         BatchHeader header,
         int[] changeCounts,
+        int[] changedTableIds,
+        int rowCount,
         List<WrittenTable> tables,
         Catalog catalog,
         @Nullable ChangeBatch decoded) {
     ValidBatch withoutDecoded() {
-        return new ValidBatch(header, changeCounts, tables, catalog, null);
+        return new ValidBatch(header, changeCounts, changedTableIds, rowCount, tables, catalog, null);
     }
 }

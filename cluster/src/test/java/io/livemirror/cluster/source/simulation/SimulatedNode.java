@@ -27,6 +27,7 @@ final class SimulatedNode implements Clock {
     long maxLogBytes = Long.MAX_VALUE;
 
     long storageMemoryBytes = 256 << 20;
+    long metadataLimitBytes = 256 << 20;
     int restoreCount;
 
     /** Null while the node is down. */

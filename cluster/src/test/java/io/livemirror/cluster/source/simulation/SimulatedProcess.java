@@ -19,6 +19,7 @@ import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.StoredCheckpoint;
 import io.livemirror.storage.engine.LocalStorageEngine;
 import io.livemirror.storage.memory.MemoryUsage;
+import io.livemirror.storage.memory.MetadataBudget;
 import io.livemirror.storage.object.DroppedSources;
 import io.livemirror.storage.object.ObjectReferences;
 import java.io.IOException;
@@ -63,6 +64,7 @@ final class SimulatedProcess {
         engine = new LocalStorageEngine(
                 new StorageConfiguration(
                         Path.of("spill"), node.storageMemoryBytes, 16, 64, 32, 48, Duration.ofMillis(200), 16),
+                new MetadataBudget(node.metadataLimitBytes),
                 node.disk,
                 node.objectStore,
                 node,

@@ -1,0 +1,169 @@
+package io.livemirror.cluster.source.ingest;
+
+import io.livemirror.log.raft.MemoryVotes;
+import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.storage.memory.MetadataReservation;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a batch out of the log while a replica has no heap for its tables, files and bitmaps, because no restore could open
+ * them either. Relays and elections save a batch that any one member has appended. So members wait for each other's
+ * reservations before a batch that may add many tables, and after a refusal. For the log thread.
+ */
+public final class MemoryAdmission {
+    /** The budget's margin holds this many new tables of an epoch, so they wait for no peer. */
+    private static final int MAX_UNCONFIRMED_TABLE_COUNT = 32;
+    /** The sender may not reach a peer. After this long, the rest of the epoch does not wait for reservations. */
+    private static final long PEER_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(5);
+    /** For this long after its start, a member waits for a first replica. Restores may wait for the object store. */
+    private static final long RESTORE_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(60);
+    /** For this long after a refusal, every batch waits for the peers. A new epoch resets their flags. */
+    private static final long SHORTAGE_MICROS = TimeUnit.SECONDS.toMicros(30);
+    /** A shorter wait is ordinary backpressure. */
+    private static final long MIN_STALL_MICROS = TimeUnit.SECONDS.toMicros(3);
+
+    private static final long NOT_STARTED = Long.MAX_VALUE;
+
+    private final RaftGroup group;
+    private final MemoryVotes votes;
+    private final LogTail tail;
+    private final IngestEnvironment environment;
+    private final long restoreDeadlineMicros;
+    private final IntHashSet epochTableIds = new IntHashSet();
+    private @Nullable MetadataReservation reservation;
+    private @Nullable ValidBatch refusedBatch;
+    private boolean checksMemory;
+    /** Whether any member has checked its memory since this one started. */
+    private boolean hasSeenCheck;
+
+    private boolean hasTimedOut;
+    private long epochId;
+    private long reservedIndex;
+    private long waitingIndex;
+    private long waitStartMicros;
+    private long refusalStartMicros = NOT_STARTED;
+    private long shortageEndMicros = Long.MIN_VALUE;
+
+    MemoryAdmission(RaftGroup group, LogTail tail, IngestEnvironment environment) {
+        this.group = group;
+        this.tail = tail;
+        this.environment = environment;
+        votes = group.getMemoryVotes();
+        restoreDeadlineMicros = environment.clock().getMicros() + RESTORE_TIMEOUT_MICROS;
+    }
+
+    /**
+     * Sets the reservation of this member's store, or null if it has none. While {@code isNodeRestoring}, the node's budget
+     * does not count all of its replicas yet.
+     */
+    public void updateReplica(
+            @Nullable MetadataReservation newReservation, long appliedIndex, boolean isNodeRestoring) {
+        reservation = newReservation;
+        checksMemory = newReservation != null && !isNodeRestoring;
+        followEpoch();
+        if (newReservation == null) {
+            refusedBatch = null;
+            reservedIndex = 0;
+        } else {
+            // A new leader may have removed reserved entries.
+            boolean hasAppliedAll = appliedIndex >= Math.max(group.getLog().getLastIndex(), reservedIndex);
+            newReservation.releaseThrough(hasAppliedAll ? Long.MAX_VALUE : appliedIndex);
+        }
+        if (refusedBatch != null) {
+            // Members that stop each other do not reach tryAdmit.
+            tryReserve(refusedBatch);
+        }
+        hasSeenCheck |= checksMemory || votes.hasCheckingPeer();
+        if (refusedBatch != null || votes.hasPeerWithoutMemory()) {
+            waitingIndex = 0;
+            shortageEndMicros = environment.clock().getMicros() + SHORTAGE_MICROS;
+        }
+        publishVote();
+    }
+
+    private void followEpoch() {
+        long currentEpochId = tail.getState().epoch().open().epochId();
+        if (epochId != currentEpochId) {
+            epochId = currentEpochId;
+            epochTableIds.clear();
+            refusedBatch = null;
+            reservedIndex = 0;
+            hasTimedOut = false;
+        }
+    }
+
+    /** Returns whether {@code batch} may become the next entry of the log. */
+    boolean tryAdmit(ValidBatch batch) {
+        if (batch.header().getLastSequence() <= tail.getState().progress().sequence()) {
+            return true;
+        }
+        boolean needsVotes = needsVotes(batch);
+        if (needsVotes && !hasSeenCheck && environment.clock().getMicros() < restoreDeadlineMicros) {
+            return false;
+        }
+        if (!tryReserve(batch) || (needsVotes && votes.awaitsReservation(hasRecentShortage()) && !checkTimeout())) {
+            return false;
+        }
+        for (int tableId : batch.changedTableIds()) {
+            epochTableIds.add(tableId);
+        }
+        return true;
+    }
+
+    private boolean tryReserve(ValidBatch batch) {
+        long logIndex = group.getLog().getLastIndex() + 1;
+        if (reservation == null || reservedIndex == logIndex) {
+            return true;
+        }
+        boolean isReserved = reservation.tryReserve(logIndex, batch.changedTableIds(), batch.rowCount());
+        reservedIndex = isReserved ? logIndex : 0;
+        refusedBatch = isReserved ? null : batch.withoutDecoded();
+        refusalStartMicros = isReserved
+                ? NOT_STARTED
+                : Math.min(refusalStartMicros, environment.clock().getMicros());
+        publishVote();
+        return isReserved;
+    }
+
+    private void publishVote() {
+        votes.setOwnVote(checksMemory, refusedBatch != null, reservedIndex);
+    }
+
+    private boolean needsVotes(ValidBatch batch) {
+        int newTableCount = 0;
+        for (int tableId : batch.changedTableIds()) {
+            newTableCount += epochTableIds.contains(tableId) ? 0 : 1;
+        }
+        boolean addsManyTables =
+                newTableCount > 0 && epochTableIds.size() + newTableCount > MAX_UNCONFIRMED_TABLE_COUNT;
+        // A member of release 0.3.0 does not vote.
+        return (addsManyTables || hasRecentShortage())
+                && !hasTimedOut
+                && environment.catalogs().getCatalog().features().hasLevel2();
+    }
+
+    private boolean hasRecentShortage() {
+        return environment.clock().getMicros() < shortageEndMicros;
+    }
+
+    /** Returns whether the next entry has waited for {@link #PEER_TIMEOUT_MICROS}. */
+    private boolean checkTimeout() {
+        long nowMicros = environment.clock().getMicros();
+        if (waitingIndex != group.getLog().getLastIndex() + 1) {
+            waitingIndex = group.getLog().getLastIndex() + 1;
+            waitStartMicros = nowMicros;
+        }
+        hasTimedOut |= nowMicros - waitStartMicros >= PEER_TIMEOUT_MICROS;
+        return hasTimedOut;
+    }
+
+    /** Returns null unless a batch has been waiting for the memory of node {@code nodeId} for a while. */
+    public @Nullable String findError(int nodeId) {
+        return refusedBatch != null && environment.clock().getMicros() - refusalStartMicros >= MIN_STALL_MICROS
+                ? "cannot save: node %d has no heap for more tables, files and row bitmaps; raise its memory setting, or add nodes"
+                        .formatted(nodeId)
+                : null;
+    }
+}
