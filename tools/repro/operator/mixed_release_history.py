@@ -203,6 +203,9 @@ class UpgradeHistory:
         self.start_nodes(restarted_id)
         self.cluster.wait_for_sql(restarted_id)
         self.run_command("admin", "recover", "--lost-nodes", node_id, excluded_id=node_id)
+        # Giving up the last node of release 0.3.0 can complete the upgrade.
+        if self.cluster.processes.keys() - self.upgraded_ids == {node_id}:
+            self.upgraded_ids.add(node_id)
         self.replace_disk(node_id)
         wait_until(lambda: all(len(self.cluster.get_node_ids(restarted_id, name, "log_node_ids")) == 3
                                for name in (*self.cluster.sources, "east", "west")), "each source has three members", 90)
