@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -54,7 +55,12 @@ final class Connector {
         servers.sort(Comparator.comparing(first::equals));
     }
 
-    void addServers(List<String> addresses) {
+    /** Makes {@code server} the first to be asked, so that only one request waits for the nodes that have left. */
+    void preferServer(String server) {
+        servers.sort(Comparator.comparing(other -> !other.equals(server)));
+    }
+
+    void addServers(Collection<String> addresses) {
         servers.addAllAbsent(addresses);
     }
 

@@ -147,6 +147,7 @@ public final class IngestClient implements AutoCloseable {
                             senderLoop.addReachedAddress(response.directory().nodeId(), server);
                             hasReachedCluster = true;
                             connector.addServers(response.description().servers());
+                            connector.preferServer(server);
                             return response;
                         }
                         case Failure failure -> throw failure.toException();

@@ -107,6 +107,7 @@ final class SenderLoop implements SenderNetwork {
 
     void addAdvertisedAddresses(IngestMessage.Directory directory) {
         advertisedAddresses.putAll(directory.addresses());
+        connector.addServers(directory.addresses().values());
         if (directory.featureLevel() >= 2) {
             hasFeatureLevel2 = true;
         }

@@ -93,6 +93,32 @@ class IngestClientTest {
         }
     }
 
+    @Test
+    void descriptionComesFromANodeThatOnlyASessionHasAdvertised() {
+        IngestMessage.Directory directory = new IngestMessage.Directory(1, Map.of(4, "127.0.0.1:4"), 0, 1, null, 2);
+        Connector connector = new Connector(ClientOptions.forServers(List.of("127.0.0.1:1")));
+
+        new SenderLoop(eventLoops.next(), connector).addAdvertisedAddresses(directory);
+
+        assertThat(connector.getServers()).containsExactly("127.0.0.1:1", "127.0.0.1:4");
+    }
+
+    @Test
+    void nodeThatHasAnsweredIsAskedFirst() {
+        AtomicInteger refusalCount = new AtomicInteger();
+        IngestMessage.Directory directory = new IngestMessage.Directory(1, Map.of(), 0, 1, null, 2);
+        List<String> servers = List.of(
+                startServer(directory, DESCRIPTION, _ -> refusalCount.incrementAndGet() < 0),
+                startServer(directory, DESCRIPTION, _ -> true));
+        try (IngestClient client = IngestClient.connect(servers)) {
+            client.describeCluster();
+            int expectedCount = refusalCount.get();
+            client.describeCluster();
+
+            assertThat(refusalCount).hasValue(expectedCount);
+        }
+    }
+
     private IngestClient connectToServer(IntPredicate isAnswered) {
         return IngestClient.connect(
                 List.of(startServer(new IngestMessage.Directory(1, Map.of(), 0, 1, null, 2), DESCRIPTION, isAnswered)));

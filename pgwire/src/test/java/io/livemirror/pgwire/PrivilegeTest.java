@@ -71,6 +71,28 @@ class PrivilegeTest extends ServerTestBase {
     }
 
     @Test
+    void rowThatAViewFiltersCausesNoError() throws IOException {
+        client.queryRows("""
+                CREATE VIEW employee AS SELECT * FROM (VALUES (1, 600, 3000000000, ARRAY[600]), (2, 1200, 6000000000, ARRAY[1200]))
+                t (id, salary, code, amounts);
+                CREATE VIEW joined AS SELECT e.* FROM employee e JOIN generate_series(-1, 1) team ON team = e.id;
+                CREATE VIEW expanded AS SELECT *, generate_series(id, 1) AS item FROM employee;
+                GRANT SELECT ON joined, expanded TO analyst""");
+        for (String view : List.of("joined", "expanded")) {
+            for (String condition : List.of(
+                    "salary::numeric(3) > 0",
+                    "code::oid > 0",
+                    "amounts::numeric(3)[] IS NOT NULL",
+                    "CASE WHEN id > 1 THEN current_user::text::int ELSE 1 END = 1",
+                    "CASE WHEN id > 1 THEN (SELECT n FROM generate_series(1, 2) n) ELSE 1 END = 1",
+                    "id = 1 OR now() + interval '300000 years' IS NULL")) {
+                assertThat(analyst.queryRows("SELECT id FROM " + view + " WHERE " + condition))
+                        .containsExactly("1");
+            }
+        }
+    }
+
+    @Test
     void syntaxErrorsQuoteNoPassword() throws IOException {
         for (String statement : List.of(
                 "CREATE USER other PASSWORD \"Secret1\"",

@@ -17,18 +17,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the catalog's placement repaired and balanced. The running node with the lowest id asks all nodes for a report
- * once a second, and the others stand by while they hear it. Two balancers at once are harmless, because a plan is
- * stored only on top of the sources and nodes that it was made for.
+ * once a second, and the others stand by while they hear it. A node that cannot store a plan ranks after all others. Of two
+ * balancers that cannot reach each other, one yields. Until then, a plan is stored only on top of the sources and nodes that it
+ * was made for.
  */
 public final class Balancer implements MessageReceiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
@@ -41,7 +44,12 @@ public final class Balancer implements MessageReceiver {
     private final Map<Integer, LoadReport> receivedReports = new HashMap<>();
     private final NodeMonitor monitor = new NodeMonitor();
     private final SourceWeights weights = new SourceWeights();
+
+    /** The rounds since each recent request for a report, by the id of its sender. */
+    private final Map<Integer, Integer> requestAges = new TreeMap<>();
+
     private int unsupervisedRoundCount;
+    private boolean hasStoreFailed;
 
     private interface Task {
         void run() throws IOException;
@@ -76,10 +84,16 @@ public final class Balancer implements MessageReceiver {
                 receivedReports.put(senderNodeId, LoadReport.decode(report));
                 return;
             }
-            if (senderNodeId < transport.getLocalNodeId()) {
+            if (senderNodeId < transport.getLocalNodeId() || hasStoreFailed) {
                 unsupervisedRoundCount = 0;
             }
-            transport.send(senderNodeId, Channel.PLACEMENT, localReports.get().encode());
+            requestAges.put(senderNodeId, 0);
+            List<Integer> balancerIds =
+                    catalogs.getCatalog().features().hasLevel2() ? List.copyOf(requestAges.keySet()) : List.of();
+            transport.send(
+                    senderNodeId,
+                    Channel.PLACEMENT,
+                    localReports.get().withBalancerIds(balancerIds).encode());
         });
     }
 
@@ -100,11 +114,15 @@ public final class Balancer implements MessageReceiver {
     private void runRound() {
         Catalog catalog = catalogs.getCatalog();
         int localNodeId = transport.getLocalNodeId();
-        if (++unsupervisedRoundCount
-                <= TAKEOVER_ROUND_COUNT * catalog.nodes().headMap(localNodeId).size()) {
+        requestAges.replaceAll((_, age) -> age + 1);
+        requestAges.values().removeIf(age -> age > TAKEOVER_ROUND_COUNT);
+        int rank = catalog.nodes().headMap(localNodeId).size()
+                + (hasStoreFailed ? catalog.nodes().size() : 0);
+        if (++unsupervisedRoundCount <= TAKEOVER_ROUND_COUNT * rank) {
             monitor.clearRounds();
             return;
         }
+        hasStoreFailed = false;
         Map<Integer, LoadReport> reports = new HashMap<>(receivedReports);
         receivedReports.clear();
         LoadReport localReport = localReports.get();
@@ -113,6 +131,10 @@ public final class Balancer implements MessageReceiver {
             if (nodeId != localNodeId) {
                 transport.send(nodeId, Channel.PLACEMENT);
             }
+        }
+        if (yieldsToOtherBalancer(catalog, reports)) {
+            monitor.clearRounds();
+            return;
         }
         NodeStates states = monitor.addRound(catalog, reports);
         weights.addRound(reports.values());
@@ -136,7 +158,31 @@ public final class Balancer implements MessageReceiver {
         }
         storePlan(catalog, changes, removableNodeIds);
         if (catalog.features().canRaiseLevel(catalog.nodes().keySet())) {
-            catalogs.update(this::raiseFeatureLevel);
+            updateCatalog(this::raiseFeatureLevel);
+        }
+    }
+
+    /** A balancer that reaches a majority precedes one that does not. Of two that do, the lower id does. */
+    private boolean yieldsToOtherBalancer(Catalog catalog, Map<Integer, LoadReport> reports) {
+        int localNodeId = transport.getLocalNodeId();
+        Map<Integer, Set<Integer>> reachedNodeIds = new HashMap<>();
+        reports.forEach((nodeId, report) -> report.balancerIds()
+                .forEach(balancerId -> reachedNodeIds
+                        .computeIfAbsent(balancerId, _ -> new HashSet<>(Set.of(balancerId)))
+                        .add(nodeId)));
+        reachedNodeIds.keySet().removeAll(reports.keySet());
+        return reachedNodeIds.entrySet().stream()
+                .anyMatch(other -> !reachesMajority(catalog, reports.keySet())
+                        || (other.getKey() < localNodeId && reachesMajority(catalog, other.getValue())));
+    }
+
+    private void updateCatalog(Consumer<CatalogEditor> edit) {
+        try {
+            catalogs.update(edit);
+        } catch (LivemirrorException e) {
+            hasStoreFailed = true;
+            unsupervisedRoundCount = 0;
+            throw e;
         }
     }
 
@@ -166,7 +212,7 @@ public final class Balancer implements MessageReceiver {
         if (changes.isEmpty() && unusedNodeIds.isEmpty()) {
             return;
         }
-        catalogs.update(editor -> {
+        updateCatalog(editor -> {
             if (editor.getCatalog().sources().equals(catalog.sources())
                     && editor.getCatalog().nodes().equals(catalog.nodes())) {
                 changes.forEach(source -> LOGGER.info("Placing source {}: {}", source.name(), source.placement()));

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.placement;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.livemirror.cluster.source.ReplicaStatus;
 import io.livemirror.cluster.source.SourceStatus;
@@ -17,17 +18,20 @@ import java.util.Set;
  * What a node tells the balancer.
  *
  * @param leaseHolderIds the gateways with durable leases. Every node knows them, so they are not sent.
+ * @param balancerIds the other nodes that have lately asked this one for a report. It is empty below feature level 2.
  */
 public record LoadReport(
         List<SourceLoad> sources,
         List<ReplicaStatus> replicas,
-        @JsonIgnore Set<Integer> leaseHolderIds) {
+        @JsonIgnore Set<Integer> leaseHolderIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> balancerIds) {
     public LoadReport {
         leaseHolderIds = Objects.requireNonNullElse(leaseHolderIds, Set.of());
+        balancerIds = Objects.requireNonNullElse(balancerIds, List.of());
     }
 
     public LoadReport(List<SourceLoad> sources, List<ReplicaStatus> replicas) {
-        this(sources, replicas, Set.of());
+        this(sources, replicas, Set.of(), List.of());
     }
 
     /** A source that the node serves. The balancer derives its rate from the growth of {@code savedSequence}. */
@@ -45,7 +49,11 @@ public record LoadReport(
                 sources.add(new SourceLoad(status.sourceId(), status.savedSequence(), store.getFileBytes()));
             }
         }
-        return new LoadReport(sources, node.getReplicaStatuses(), node.getPins().listDurableGatewayIds());
+        return new LoadReport(sources, node.getReplicaStatuses(), node.getPins().listDurableGatewayIds(), List.of());
+    }
+
+    LoadReport withBalancerIds(List<Integer> newBalancerIds) {
+        return new LoadReport(sources, replicas, leaseHolderIds, newBalancerIds);
     }
 
     ByteBuffer encode() throws IOException {

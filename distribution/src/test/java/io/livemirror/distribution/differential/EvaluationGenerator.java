@@ -178,7 +178,8 @@ final class EvaluationGenerator {
                 divisor,
                 generateGuardedValue(divisor, 1),
                 generateFallibleValue(divisor, 2),
-                choose("INNER", "LEFT", "RIGHT"), choose("LEFT", "RIGHT", "FULL"));
+                choose("INNER", "LEFT", "RIGHT"),
+                choose("LEFT", "RIGHT", "FULL"));
     }
 
     /** Returns an integer that evaluates its fallible part only if {@code divisor} is positive, or for no row. */

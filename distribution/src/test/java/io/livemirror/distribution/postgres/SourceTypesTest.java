@@ -190,6 +190,27 @@ class SourceTypesTest extends MirrorTestBase {
     }
 
     @Test
+    void searchPathChoosesBetweenEnumsOfOneName() throws Exception {
+        for (String schema : List.of("billing", "shipping")) {
+            shard.execute("""
+                    CREATE SCHEMA %1$s; CREATE TYPE %1$s.state AS ENUM ('in_%1$s');
+                    CREATE TABLE %1$s.task (id int PRIMARY KEY, state %1$s.state)""".formatted(schema));
+        }
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "SELECT * FROM billing.task a, shipping.task b");
+        try (Connection connection = cluster.connect(1)) {
+            assertThat(Sql.queryRows(connection, "SELECT count(to_regtype('state'))"))
+                    .containsExactly("0");
+            for (String schema : List.of("billing", "shipping")) {
+                Sql.execute(connection, "SET search_path = " + schema);
+                assertThat(Sql.queryRows(
+                                connection, "SELECT enumlabel FROM pg_enum WHERE enumtypid = 'state'::regtype"))
+                        .containsExactly("in_" + schema);
+            }
+        }
+    }
+
+    @Test
     void typesFollowShardsThatMigrateOneByOne() throws Exception {
         Shard other = createShard();
         for (Shard source : List.of(shard, other)) {

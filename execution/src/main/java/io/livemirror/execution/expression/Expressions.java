@@ -120,10 +120,14 @@ public final class Expressions {
 
     /** Returns whether some row may make {@code node} itself raise an error, whatever its children do. */
     public static boolean canNodeFail(Expression node) {
-        return ((node instanceof Expression.Call call && !isInfallible(call))
-                        || (node instanceof Expression.Cast cast
-                                && !isWidening(cast.operand().type(), cast.type())))
-                && !findColumns(node).isEmpty();
+        return isFallibleOperation(node) && !findColumns(node).isEmpty();
+    }
+
+    /** Returns whether some values of its children make {@code node} raise an error. */
+    public static boolean isFallibleOperation(Expression node) {
+        return (node instanceof Expression.Call call && !isInfallible(call))
+                || (node instanceof Expression.Cast cast
+                        && !isWidening(cast.operand().type(), cast.type()));
     }
 
     private static boolean isInfallible(Expression.Call call) {
@@ -137,9 +141,29 @@ public final class Expressions {
     /** Some implicit casts can fail too, such as text to regclass, numeric to double precision, and date to timestamp. */
     private static boolean isWidening(DataType source, DataType target) {
         TypeKind kind = source.kind();
+        if (kind == TypeKind.ARRAY && target.kind() == TypeKind.ARRAY) {
+            return isWidening(source.getElementType(), target.getElementType());
+        } else if ((kind == TypeKind.BIGINT && target.kind() == TypeKind.OID)
+                || (target.kind() == TypeKind.NUMERIC && !fitsNumeric(source, target))) {
+            return false;
+        }
         return Coercions.canCoerceImplicitly(source, target)
                 && !target.kind().isOidAlias()
                 && (kind.isInteger() || kind == TypeKind.REAL || kind.getCategory() == 'S' || kind == target.kind());
+    }
+
+    private static boolean fitsNumeric(DataType source, DataType target) {
+        int integerDigitCount = target.precision() - target.scale();
+        return target.precision() == DataType.UNSPECIFIED
+                || switch (source.kind()) {
+                    case SMALLINT -> integerDigitCount >= 5;
+                    case INTEGER -> integerDigitCount >= 10;
+                    case BIGINT -> integerDigitCount >= 19;
+                    default ->
+                        source.precision() != DataType.UNSPECIFIED
+                                && source.scale() <= target.scale()
+                                && source.precision() - source.scale() <= integerDigitCount;
+                };
     }
 
     /** Returns the operands of nested ANDs; none for the constant true. */

@@ -142,8 +142,9 @@ final class RelationBinder {
 
     private static LogicalNode addBarrier(LogicalNode view) {
         boolean filtersRows = view.listOperators().stream()
-                .anyMatch(operator ->
-                        operator instanceof LogicalOperator.Filter || operator instanceof LogicalOperator.Join);
+                .anyMatch(operator -> operator instanceof LogicalOperator.Filter
+                        || operator instanceof LogicalOperator.Join
+                        || operator instanceof LogicalOperator.TableFunction);
         return filtersRows && !view.hasAtMostOneRow() ? LogicalNode.of(LogicalOperator.Limit.BARRIER, view) : view;
     }
 

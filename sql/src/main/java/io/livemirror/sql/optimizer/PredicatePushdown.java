@@ -102,14 +102,14 @@ final class PredicatePushdown {
                 default -> List.of();
             };
             for (Assignment assignment : assignments) {
-                if (Expressions.canFail(assignment.value()) || unsafeColumns.isReadBy(assignment.value())) {
+                if (BarrierSafety.canRevealRow(assignment.value()) || unsafeColumns.isReadBy(assignment.value())) {
                     unsafeColumns = unsafeColumns.unite(ColumnSet.of(assignment.column()));
                 }
             }
         }
         List<Expression> remaining = new ArrayList<>(conjuncts);
         List<Expression> pushed = removeConjuncts(
-                remaining, Predicate.not(Expressions::canFail).and(Predicate.not(unsafeColumns::isReadBy)));
+                remaining, Predicate.not(BarrierSafety::canRevealRow).and(Predicate.not(unsafeColumns::isReadBy)));
         return node.withInputs(pushConjuncts(node.getInput(), pushed)).addFilter(remaining);
     }
 

@@ -115,12 +115,13 @@ public final class DatabaseMetadata {
                         : DataType.findByOid((int) oid, modifier);
     }
 
+    /** Returns null unless exactly one OID has the name. */
     @Nullable
     DataType findSourceType(@Nullable String schemaName, String name) {
-        return getSourceTypes().stream()
+        List<DataType> matches = getSourceTypes().stream()
                 .filter(type -> type.details() instanceof NamedType named && named.hasName(schemaName, name))
-                .findFirst()
-                .orElse(null);
+                .toList();
+        return matches.stream().map(DataType::getOid).distinct().count() == 1 ? matches.getFirst() : null;
     }
 
     @Nullable

@@ -64,7 +64,18 @@ public final class ObjectNames {
     }
 
     DataType resolveType(String text) {
-        return ConstantBinder.resolveType(SqlParser.parseTypeName(text), metadata::findSourceType);
+        return ConstantBinder.resolveType(SqlParser.parseTypeName(text), this::findSourceType);
+    }
+
+    /** As in a cast, a name without a schema also finds a type outside the search path. */
+    private @Nullable DataType findSourceType(@Nullable String schemaName, String name) {
+        for (String searchedSchema : schemaName == null ? listEffectiveSchemas() : List.<String>of()) {
+            DataType type = metadata.findSourceType(searchedSchema, name);
+            if (type != null) {
+                return type;
+            }
+        }
+        return metadata.findSourceType(schemaName, name);
     }
 
     @Nullable

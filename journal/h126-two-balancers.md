@@ -1,0 +1,12 @@
+# H126: two balancers reverted each other's placements
+
+Found by an independent test of the core. Script: `tools/repro/operator/two_balancers_never_settle.py`.
+
+With only the link between nodes 1 and 4 cut, each declared the other lost, and they wrote two catalog versions a second. Answers stayed right.
+
+**Cause.** A node took over whenever it heard no lower balancer itself.
+
+**Fix.** At feature level 2, a report names the balancers that its node hears. A balancer plans nothing while another one precedes it: first by
+reaching a majority, then by the lower id. Having nodes answer only their lowest balancer was rejected, because the other would then count them as lost.
+
+**Test.** `BalancerTakeoverTest.nodeThatIsCutFromTheBalancerPlansNothing`. **Cost.** Two balancers that both lack a majority move nothing.
