@@ -3,7 +3,6 @@ package io.livemirror.server.node;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.host.SourceHost;
@@ -13,7 +12,6 @@ import io.livemirror.objectstore.S3RequestCounter;
 import io.livemirror.session.QueryMetrics;
 import io.livemirror.session.SqlService;
 import io.livemirror.storage.StorageEngine;
-import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.memory.MemoryUsage;
 import io.livemirror.system.NodeReporter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -25,14 +23,13 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 
 /** The Prometheus metrics of one node. They are read from its services at each scrape, so the data path pays nothing. */
 final class NodeMetrics {
@@ -91,12 +88,11 @@ final class NodeMetrics {
                 Tags.empty(),
                 host.getLogStallTime().toNanos() / 1e9);
         host.getLocalSourceStatuses().forEach(status -> sampleSource(catalog, status));
-        sampleTables(catalog);
         sampleMemory();
         sampleQueries();
         samples.values().stream().filter(sample -> !sample.isCurrent).forEach(sample -> registry.remove(sample.meter));
         samples.values().removeIf(sample -> !sample.isCurrent);
-        return registry.scrape();
+        return registry.scrape() + formatTables(catalog);
     }
 
     private void sampleQueries() {
@@ -156,50 +152,14 @@ final class NodeMetrics {
                 "source.anomalies", "Changes that found an unexpected or a missing key", tags, status.anomalyCount());
     }
 
-    private void sampleTables(Catalog catalog) {
-        Map<Integer, List<TableStatistics>> statisticsByTable = new HashMap<>();
-        host.getStores().values().stream()
-                .flatMap(store -> store.getTableStatistics().stream())
-                .forEach(table -> statisticsByTable
-                        .computeIfAbsent(table.tableId(), _ -> new ArrayList<>())
-                        .add(table));
-        for (TableDefinition table : catalog.tables().values()) {
-            List<TableStatistics> replicas =
-                    statisticsByTable.getOrDefault(table.schema().id(), List.of());
-            Tags tags = Tags.of("table", table.schema().formatName());
-            addGauge(
-                    "table.live.rows",
-                    "Live rows in this node's replicas",
-                    tags,
-                    sumValues(replicas, TableStatistics::liveRowCount));
-            addGauge(
-                    "table.dead.rows",
-                    "Deleted rows that are still stored",
-                    tags,
-                    sumValues(replicas, TableStatistics::deadRowCount));
-            addGauge(
-                    "table.file.bytes",
-                    "Size of the data files",
-                    tags,
-                    sumValues(replicas, TableStatistics::fileBytes));
-            addGauge(
-                    "table.rewrite.backlog.rows",
-                    "Dead rows that rewrites have yet to drop",
-                    tags,
-                    sumValues(replicas, TableStatistics::rewriteBacklogRowCount));
-            addCounter(
-                    "table.rewrites", "Installed rewrites", tags, sumValues(replicas, TableStatistics::rewriteCount));
-            addCounter(
-                    "table.flushed.bytes",
-                    "Data files written from write buffers",
-                    tags,
-                    sumValues(replicas, TableStatistics::flushedBytes));
-            addCounter(
-                    "table.rewritten.bytes",
-                    "Data files written from other files",
-                    tags,
-                    sumValues(replicas, TableStatistics::rewrittenBytes));
-        }
+    private String formatTables(Catalog catalog) {
+        Map<Integer, String> namesByTableId = new TreeMap<>();
+        catalog.tables()
+                .forEach((tableId, table) ->
+                        namesByTableId.put(tableId, table.schema().formatName()));
+        return TableMetrics.formatMetrics(
+                namesByTableId,
+                host.getStores().values().stream().flatMap(store -> store.getTableStatistics().stream()));
     }
 
     private void sampleMemory() {
@@ -240,10 +200,6 @@ final class NodeMetrics {
                 "Resident memory that is not file-backed",
                 Tags.empty(),
                 Objects.requireNonNullElse(NodeReporter.readAnonymousMemoryBytes(), 0L));
-    }
-
-    private static long sumValues(List<TableStatistics> replicas, ToLongFunction<TableStatistics> value) {
-        return replicas.stream().mapToLong(value).sum();
     }
 
     private void setSample(String name, Tags tags, Number value, Function<Sample, Meter> meterFactory) {
