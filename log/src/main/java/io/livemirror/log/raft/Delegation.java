@@ -253,6 +253,16 @@ final class Delegation {
         return peer.responsive && peer.lastIndex > 0 && !peer.hasFlag(MemberFlags.DIRECT);
     }
 
+    boolean areAllReplicasChecking(boolean isChecking) {
+        List<Integer> servingIds = group.getTarget().servingIds();
+        return (isChecking
+                        || (!servingIds.contains(node.getNodeId())
+                                && countPeersWithFlag(MemberFlags.CHECKS_MEMORY) > 0))
+                && peers.stream()
+                        .filter(peer -> peer.responsive && servingIds.contains(peer.nodeId))
+                        .allMatch(peer -> peer.hasFlag(MemberFlags.CHECKS_MEMORY));
+    }
+
     boolean awaitsReservation(boolean includesUnknown) {
         boolean isAwaiting = false;
         for (Peer peer : peers) {

@@ -31,22 +31,21 @@ public final class MemoryVotes {
         return delegation != null && delegation.hasPeerAhead();
     }
 
-    public boolean hasCheckingPeer() {
-        return hasPeerWithFlag(MemberFlags.CHECKS_MEMORY);
+    /** Returns whether some voter checks its memory, and so does every responsive one that should serve. */
+    public boolean areAllReplicasChecking() {
+        Delegation delegation = group.findDelegation();
+        return delegation != null
+                && delegation.areAllReplicasChecking(MemberFlags.contains(flags, MemberFlags.CHECKS_MEMORY));
     }
 
     public boolean hasPeerWithoutMemory() {
-        return hasPeerWithFlag(MemberFlags.LACKS_MEMORY);
+        Delegation delegation = group.findDelegation();
+        return delegation != null && delegation.countPeersWithFlag(MemberFlags.LACKS_MEMORY) > 0;
     }
 
     /** Returns whether a responsive peer has yet to reserve the next entry. One without a notice counts if {@code includesUnknown}. */
     public boolean awaitsReservation(boolean includesUnknown) {
         Delegation delegation = group.findDelegation();
         return delegation != null && delegation.awaitsReservation(includesUnknown);
-    }
-
-    private boolean hasPeerWithFlag(int flag) {
-        Delegation delegation = group.findDelegation();
-        return delegation != null && delegation.countPeersWithFlag(flag) > 0;
     }
 }

@@ -17,7 +17,7 @@ public final class MemoryAdmission {
     private static final int MAX_UNCONFIRMED_TABLE_COUNT = 32;
     /** The sender may not reach a peer. After this long, the rest of the epoch does not wait for reservations. */
     private static final long PEER_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(5);
-    /** For this long after its start, a member waits for a first replica. Restores may wait for the object store. */
+    /** For this long after its start, a member waits for the replicas. Restores may wait for the object store. */
     private static final long RESTORE_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(60);
     /** For this long after a refusal, every batch waits for the peers. A new epoch resets their flags. */
     private static final long SHORTAGE_MICROS = TimeUnit.SECONDS.toMicros(30);
@@ -35,7 +35,7 @@ public final class MemoryAdmission {
     private @Nullable MetadataReservation reservation;
     private @Nullable ValidBatch refusedBatch;
     private boolean checksMemory;
-    /** Whether any member has checked its memory since this one started. */
+    /** Whether all replicas have checked their memory since this member started. */
     private boolean hasSeenCheck;
 
     private boolean hasTimedOut;
@@ -75,7 +75,7 @@ public final class MemoryAdmission {
             // Members that stop each other do not reach tryAdmit.
             tryReserve(refusedBatch);
         }
-        hasSeenCheck |= checksMemory || votes.hasCheckingPeer();
+        hasSeenCheck = hasSeenCheck || votes.areAllReplicasChecking();
         if (refusedBatch != null || votes.hasPeerWithoutMemory()) {
             waitingIndex = 0;
             shortageEndMicros = environment.clock().getMicros() + SHORTAGE_MICROS;
@@ -100,7 +100,7 @@ public final class MemoryAdmission {
             return true;
         }
         boolean needsVotes = needsVotes(batch);
-        if (needsVotes && !hasSeenCheck && environment.clock().getMicros() < restoreDeadlineMicros) {
+        if (needsVotes && awaitsRestores()) {
             return false;
         }
         if (!tryReserve(batch) || (needsVotes && votes.awaitsReservation(hasRecentShortage()) && !checkTimeout())) {
@@ -142,6 +142,13 @@ public final class MemoryAdmission {
         return (addsManyTables || hasRecentShortage())
                 && !hasTimedOut
                 && environment.catalogs().getCatalog().features().hasLevel2();
+    }
+
+    private boolean awaitsRestores() {
+        // A leader that appends for a connector decides alone.
+        return !hasSeenCheck
+                && (group.isDelegated() ? !votes.hasPeerAhead() : !checksMemory)
+                && environment.clock().getMicros() < restoreDeadlineMicros;
     }
 
     private boolean hasRecentShortage() {

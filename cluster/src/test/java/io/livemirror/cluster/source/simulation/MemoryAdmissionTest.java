@@ -79,8 +79,13 @@ class MemoryAdmissionTest {
         cluster.scheduler.runFor(20 * Scheduler.SECOND);
         cluster.addColumn();
         cluster.scheduler.runFor(20 * Scheduler.SECOND);
+        // The other replica is restored first, and must not decide alone.
+        long backgroundNanos = smallNode.maximumBackgroundNanos;
+        smallNode.maximumBackgroundNanos = 20 * Scheduler.SECOND;
         restartNodes();
-        cluster.scheduler.runFor(20 * Scheduler.SECOND);
+        cluster.scheduler.runFor(10 * Scheduler.SECOND);
+        smallNode.maximumBackgroundNanos = backgroundNanos;
+        cluster.scheduler.runFor(40 * Scheduler.SECOND);
 
         assertThat(client.savedSequence).isZero();
         assertThat(cluster.findSourceError(sourceId)).contains("node %d has no heap".formatted(smallNode.id));
@@ -98,7 +103,10 @@ class MemoryAdmissionTest {
 
         SimulatedClient client = sendRows(sourceId, tables);
 
-        assertThat(cluster.scheduler.runUntil(() -> client.savedSequence == 1, 200 * Scheduler.MILLISECOND))
+        // A new member counts a stopped peer as responsive for one election timeout.
+        long timeoutNanos = 200 * Scheduler.MILLISECOND
+                + (stoppedNodeId == 0 ? 0 : cluster.options.log().electionTimeoutNanos());
+        assertThat(cluster.scheduler.runUntil(() -> client.savedSequence == 1, timeoutNanos))
                 .isTrue();
     }
 
