@@ -72,6 +72,22 @@ class ExtendedProtocolTest extends ServerTestBase {
     }
 
     @Test
+    void fetchMovesItsCursorAlsoPastTheRowsThatTheClientDoesNotRead() throws IOException {
+        client.queryRows("BEGIN; DECLARE c CURSOR FOR SELECT i FROM generate_series(1, 100) i");
+        client.sendParse("fetch", "FETCH 10 FROM c");
+        client.sendBind("", "fetch");
+        client.sendMessage('E', "", 1);
+        client.sendMessage('E', "", 1);
+        client.sendBind("suspended", "fetch");
+        client.sendMessage('E', "suspended", 1);
+        assertThat(client.synchronize()).containsExactly("1", "2", "D 1", "s", "D 2", "s", "2", "D 11", "s", "Z T");
+
+        assertThat(client.queryRows("FETCH c")).containsExactly("21");
+        client.sendMessage('E', "suspended", 1);
+        assertThat(client.synchronize().getFirst()).startsWith("E 55000");
+    }
+
+    @Test
     void failedCursorNeverReturnsAnIncompleteResult() throws IOException {
         client.queryRows(
                 "BEGIN; DECLARE c CURSOR FOR SELECT 1 / (10000000 - i) FROM generate_series(1, 20000000) i; SAVEPOINT s");

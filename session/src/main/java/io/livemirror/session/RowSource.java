@@ -19,6 +19,10 @@ final class RowSource implements AutoCloseable {
     private final Runnable closer;
     private Runnable accessCheck = () -> {};
     private @Nullable RowSource parent;
+    /** The last result of {@link #limitRows}, which has yet to read {@code unreadRowCount} rows. */
+    private @Nullable RowSource child;
+
+    private long unreadRowCount;
     private @Nullable Batch batch;
     private int rowIndex;
     private boolean hasFailed;
@@ -45,11 +49,33 @@ final class RowSource implements AutoCloseable {
 
     /** Returns a source of the next {@code rowCount} rows. Closing it leaves this source open. */
     RowSource limitRows(long rowCount) {
-        RowSource limited = new RowSource(this::readBatch, snapshotMicros, () -> {});
+        RowSource limited = new RowSource(this::readFetchedRows, snapshotMicros, () -> {});
+        child = limited;
+        unreadRowCount = rowCount;
         limited.remainingRowCount = rowCount;
         limited.parent = this;
         limited.accessCheck = accessCheck;
         return limited;
+    }
+
+    private @Nullable Batch readFetchedRows(long maxRowCount) {
+        Batch rows = readBatch(maxRowCount);
+        unreadRowCount = rows == null ? 0 : unreadRowCount - rows.rowCount();
+        return rows;
+    }
+
+    /** A FETCH moves its cursor past all its rows, also if the client reads only some. Its portal then fails. */
+    void skipUnreadRows() {
+        RowSource limited = child;
+        child = null;
+        if (limited == null) {
+            return;
+        }
+        while (unreadRowCount > 0) {
+            boolean hadFailed = limited.hasFailed;
+            limited.hasFailed = true;
+            limited.hasFailed = readFetchedRows(unreadRowCount) != null || hadFailed;
+        }
     }
 
     void setAccessCheck(Runnable check) {

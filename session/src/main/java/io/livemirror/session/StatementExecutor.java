@@ -148,6 +148,7 @@ final class StatementExecutor {
         if (portal.rows == null || portal.rows.hasFailed()) {
             throw createUnrunnable();
         }
+        portal.rows.skipUnreadRows();
         return portal.rows;
     }
 
