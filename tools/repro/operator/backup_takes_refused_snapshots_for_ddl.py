@@ -5,9 +5,9 @@ The table's generated column calls an IMMUTABLE wrapper of timestamptz::date. Fo
 the table's oldest valid snapshot, which the backup takes for DDL. Release 0.3.0 makes the backup. --control uses built-in functions.
 """
 
-from procedures import IS_CONTROL, run_backup
+from procedures import IS_CONTROL, erase_cluster, run_backup, run_restore
 
-from cluster import run_main, wait_until
+from cluster import require, run_main, wait_until
 from fault_cluster import create_fault_cluster
 from postgres_source import Database, Server, repeat_action
 
@@ -34,7 +34,21 @@ def main() -> tuple[bool, str]:
         with repeat_action(lambda: database.execute_sql(f"BEGIN; {UPDATE}; COMMIT; {UPDATE}"), 0.25):
             status, output = run_backup(cluster, "--cut-timeout", 60)
         version_count = len(list(cluster.object_directory.glob("catalog/*")))
-        return status == 0, f"backup exited with {status=}, and the catalog has {version_count=}: {output}"
+        require(status == 0, f"backup exited with {status=}, and the catalog has {version_count=}: {output}")
+        for source in cluster.sources.values():
+            source.stop_stream()
+            source.ingest.kill()
+        erase_cluster(cluster)
+        status, output = run_restore(cluster)
+        require(status == 0, output)
+        cluster.start_nodes(1)
+        cluster.wait_until_ready(1)
+        require(not cluster.find_mismatch(cluster.query_at(1, 1)), "table item differs from the model at the cut")
+        if "Table job cannot be read" not in output:
+            require(cluster.execute_sql(1, "SELECT id FROM job").rows == [("1",)], "table job has lost its row")
+        cluster.execute_sql(1, "ALTER SOURCE shop RESUME", "ALTER SOURCE shard_1 FINISH", "ALTER SOURCE shard_2 FINISH")
+        wait_until(lambda: cluster.execute_sql(1, "SELECT id FROM job").rows == [("1",)], "table job is readable after RESUME")
+        return True, output
 
 
 run_main("backup_takes_refused_snapshots_for_ddl", main)

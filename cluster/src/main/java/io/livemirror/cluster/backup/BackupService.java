@@ -38,6 +38,8 @@ public final class BackupService implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
     private static final List<String> SMALL_OBJECT_PREFIXES = List.of("postgres/", "secrets/");
     private static final Duration HORIZON_HOLD = Duration.ofSeconds(15);
+    /** How long a backup looks for a cut at which every table is valid. */
+    private static final Duration VALID_SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
     /** A backup whose command is silent for this long fails, so that it retains no garbage for ever. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
@@ -47,6 +49,7 @@ public final class BackupService implements AutoCloseable {
 
     private static final class Backup {
         final CutSelection selection;
+        final long startNanos = System.nanoTime();
         volatile @Nullable Set<String> keys;
         /** The nodes that answered the last poll, if it found every leader. Each other node would delay a poll by 3 s. */
         @Nullable
@@ -90,6 +93,9 @@ public final class BackupService implements AutoCloseable {
                 backupId,
                 _ -> new Backup(new CutSelection(backupId, catalogs.refresh(), storage::describeCheckpoint, holds)));
         Backup backup = renewBackup(backupId);
+        if (System.nanoTime() - backup.startNanos > VALID_SNAPSHOT_TIMEOUT.toNanos()) {
+            backup.selection.acceptRefusedSnapshots();
+        }
         Map<Integer, CheckpointReports> responses = queries.callNodes(
                 Objects.requireNonNullElse(
                         backup.responsiveNodeIds, catalogs.getCatalog().nodes().keySet()),

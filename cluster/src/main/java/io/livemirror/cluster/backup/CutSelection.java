@@ -3,6 +3,7 @@ package io.livemirror.cluster.backup;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
@@ -51,6 +52,8 @@ final class CutSelection {
     /** Each checkpoint must follow this version in its log. Later versions have only added definitions. */
     private long requiredCatalogVersion;
 
+    private boolean acceptsRefusedSnapshots;
+
     /** {@code initialCatalog} precedes all reports, so what was saved before its DDL was saved before the backup. */
     CutSelection(UUID backupId, Catalog initialCatalog, CheckpointReader storage, CheckpointHolds holds) {
         previousCatalog = initialCatalog;
@@ -93,6 +96,14 @@ final class CutSelection {
             }
         }
         return obstacle;
+    }
+
+    /**
+     * Stops waiting for checkpoints that follow a rise of a table's oldest valid snapshot, which plain updates can cause without
+     * a pause. Such a table can then refuse the cut, as it does in the running cluster.
+     */
+    void acceptRefusedSnapshots() {
+        acceptsRefusedSnapshots = true;
     }
 
     List<BackupManifest.SourceCut> listSourceCuts() {
@@ -180,17 +191,26 @@ final class CutSelection {
     }
 
     /** Returns whether {@code newer} has every table, view and source of {@code older} unchanged. */
-    private static boolean keepsDefinitions(Catalog older, Catalog newer) {
+    private boolean keepsDefinitions(Catalog older, Catalog newer) {
         return newer.tables().entrySet().containsAll(older.tables().entrySet())
                 && newer.views().entrySet().containsAll(older.views().entrySet())
                 && older.tables().keySet().stream()
-                        .allMatch(tableId -> older.bindings()
-                                .getOrigin(tableId)
-                                .equals(newer.bindings().getOrigin(tableId)))
+                        .allMatch(
+                                tableId -> getComparedOrigin(older, tableId).equals(getComparedOrigin(newer, tableId)))
                 && older.sources().values().stream().allMatch(source -> {
                     SourceDefinition current = newer.sources().get(source.id());
                     return current != null && source.equals(current.withPlacement(source.placement()));
                 });
+    }
+
+    private TableOrigin getComparedOrigin(Catalog catalog, int tableId) {
+        TableOrigin origin = catalog.bindings().getOrigin(tableId);
+        if (!acceptsRefusedSnapshots) {
+            return origin;
+        }
+        TableOrigin.Builder builder = new TableOrigin.Builder(origin, catalog);
+        builder.validFromMicros.values().removeIf(micros -> micros != TableOrigin.UNSEEN);
+        return builder.build();
     }
 
     private boolean isRecentEnough(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -116,8 +117,13 @@ public final class RecoveryService implements RecoveryMembers {
             List<Integer> nodeIds = List.copyOf(catalogs.getCatalog().nodes().keySet());
             LockSupport.parkNanos(JOIN_WAIT.toNanos());
             try {
-                if (nodeIds.indexOf(nodeId) == 0
-                        && describeLogs().keySet().containsAll(nodeIds)
+                Set<Integer> silentNodeIds = new TreeSet<>(nodeIds);
+                silentNodeIds.removeAll(describeLogs().keySet());
+                if (!silentNodeIds.isEmpty() && catalogs.getCatalog().identity().restorePending()) {
+                    LOGGER.warn(
+                            "The restored sources wait for nodes {}. Start them, or run `livemirror admin recover` to continue without them",
+                            silentNodeIds);
+                } else if (nodeIds.indexOf(nodeId) == 0
                         && nodeIds.containsAll(catalogs.getCatalog().nodes().keySet())
                         && catalogs.getCatalog().identity().restorePending()) {
                     LOGGER.info(

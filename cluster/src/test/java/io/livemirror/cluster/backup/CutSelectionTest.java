@@ -8,6 +8,7 @@ import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.entry.Epoch;
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The choice of checkpoints while definitions change. Two sources have sequence 1 saved and checkpointed. */
@@ -129,6 +131,23 @@ class CutSelectionTest {
         assertThat(listSequences()).containsExactly(2L, 1L);
         assertThat(new String(store.get(store.list("holds/" + FIRST_ID).getFirst()), UTF_8))
                 .endsWith(selection.listSourceCuts().getFirst().keys().getFirst());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 5, false", "true, 5, true", "true, 9223372036854775807, false"})
+    void raisedOldestSnapshotDelaysTheCutOnlyUntilTheTimeout(
+            boolean hasTimedOut, long micros, boolean isExpectedComplete) throws IOException {
+        var _ = pollCut();
+        if (hasTimedOut) {
+            selection.acceptRefusedSnapshots();
+        }
+        catalogs.update(editor -> {
+            TableOrigin.Builder origin = new TableOrigin.Builder(TableOrigin.EMPTY, editor.getCatalog());
+            origin.validFromMicros.put(FIRST_ID, micros);
+            editor.putOrigin(TABLE_ID, origin.build());
+        });
+
+        assertThat(pollCut() == null).isEqualTo(isExpectedComplete);
     }
 
     private void beginBackup() {

@@ -8,6 +8,7 @@ import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.ClusterIdentity;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.recovery.StoredSnapshots;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.core.error.LivemirrorException;
@@ -52,6 +53,13 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
                     .append(describeNextStep(
                             Objects.requireNonNull(catalog.sources().get(cut.sourceId())), cut));
         }
+        for (TableDefinition table : catalog.tables().values()) {
+            if (catalog.bindings().getOrigin(table.schema().id()).validFromMicros().entrySet().stream()
+                    .anyMatch(entry -> entry.getValue() > manifest.cutMicros() && isActive(catalog, entry.getKey()))) {
+                summary.append("\nTable %s cannot be read until its sources are resumed."
+                        .formatted(table.schema().formatName()));
+            }
+        }
         CatalogStore catalogs = new CatalogStore(target);
         if (catalogs.findNewestVersion() > 0 || !catalogs.create(catalog)) {
             throw new LivemirrorException(
@@ -60,6 +68,11 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         }
         catalogs.writeTombstone(catalog.version() - 1);
         return summary.toString();
+    }
+
+    private static boolean isActive(Catalog catalog, int sourceId) {
+        SourceDefinition source = catalog.sources().get(sourceId);
+        return source != null && !source.staged() && !source.finished();
     }
 
     private long copyObject(StoredBackup backup, String key) throws IOException, InterruptedException {

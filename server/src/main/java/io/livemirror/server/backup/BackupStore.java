@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public record BackupStore(ObjectStore store) {
     private static final String MANIFEST_PREFIX = "backups/";
     private static final String DELETION_PREFIX = "deletions/";
+    private static final String UNREFERENCED_PREFIX = "unreferenced/";
     /** A deletion that began this long ago was interrupted. */
     private static final Duration DELETION_TIMEOUT = Duration.ofDays(7);
 
@@ -53,6 +54,10 @@ public record BackupStore(ObjectStore store) {
      * also deletes each damaged manifest that is older than the kept ones.
      */
     void deleteOldBackups(String incarnationId, int keptCount) throws IOException {
+        deleteOldBackups(incarnationId, keptCount, Instant.now());
+    }
+
+    void deleteOldBackups(String incarnationId, int keptCount, Instant now) throws IOException {
         List<String> oldNames = new ArrayList<>();
         List<String> keptNames = new ArrayList<>();
         // This also completes the deletions that were interrupted.
@@ -69,8 +74,10 @@ public record BackupStore(ObjectStore store) {
                 keptNames.add(name);
             }
         }
-        unusedKeys.removeAll(listStoredKeys(keptNames));
-        String deletionKey = DELETION_PREFIX + NAME_FORMAT.format(Instant.now()) + "-" + UUID.randomUUID();
+        Set<String> keptKeys = listStoredKeys(keptNames);
+        unusedKeys.addAll(collectAbandonedKeys(incarnationId, keptKeys, unusedKeys, now));
+        unusedKeys.removeAll(keptKeys);
+        String deletionKey = DELETION_PREFIX + NAME_FORMAT.format(now) + "-" + UUID.randomUUID();
         store.put(deletionKey, MemorySegment.ofArray(ObjectEnvelope.encodeJson(new Deletion(unusedKeys))));
         for (String name : oldNames) {
             deleteManifest(name);
@@ -79,12 +86,38 @@ public record BackupStore(ObjectStore store) {
         for (String key : unusedKeys) {
             store.delete(key);
         }
-        String oldestKey = DELETION_PREFIX + NAME_FORMAT.format(Instant.now().minus(DELETION_TIMEOUT));
+        String oldestKey = DELETION_PREFIX + NAME_FORMAT.format(now.minus(DELETION_TIMEOUT));
         for (String key : store.list(DELETION_PREFIX)) {
             if (key.equals(deletionKey) || key.compareTo(oldestKey) < 0) {
                 store.delete(key);
             }
         }
+    }
+
+    /**
+     * Returns the objects of interrupted backups. A running backup's objects have no manifest either, so an object counts only
+     * if it also had none in a listing that is older than {@link #DELETION_TIMEOUT}.
+     */
+    private Set<String> collectAbandonedKeys(
+            String incarnationId, Set<String> keptKeys, Set<String> unusedKeys, Instant now) throws IOException {
+        String prefix = UNREFERENCED_PREFIX + incarnationId + "/";
+        Set<String> abandonedKeys = new HashSet<>();
+        for (String key : store.list(prefix).reversed()) {
+            if (key.compareTo(prefix + NAME_FORMAT.format(now.minus(DELETION_TIMEOUT))) >= 0) {
+                return Set.of();
+            }
+            abandonedKeys.addAll(readKeys(key));
+            store.delete(key);
+        }
+        Set<String> candidateKeys = new HashSet<>(store.list(StoredBackup.formatPrefix(incarnationId)));
+        candidateKeys.removeIf(
+                key -> keptKeys.contains(key) || unusedKeys.contains(key) || abandonedKeys.contains(key));
+        if (!candidateKeys.isEmpty()) {
+            store.put(
+                    prefix + NAME_FORMAT.format(now),
+                    MemorySegment.ofArray(ObjectEnvelope.encodeJson(new Deletion(candidateKeys))));
+        }
+        return abandonedKeys;
     }
 
     /** Returns the time that names a backup which begins at {@code now}. It follows all others also if a clock was ahead. */
@@ -137,14 +170,19 @@ public record BackupStore(ObjectStore store) {
     Set<String> listPendingDeletions() throws IOException {
         Set<String> keys = new HashSet<>();
         for (String key : store.list(DELETION_PREFIX)) {
-            try {
-                keys.addAll(ObjectEnvelope.decodeJson(store.get(key), Deletion.class, key)
-                        .storedKeys());
-            } catch (NoSuchFileException _) {
-                // The deletion has ended since the listing.
-            }
+            keys.addAll(readKeys(key));
         }
         return keys;
+    }
+
+    private Set<String> readKeys(String key) throws IOException {
+        try {
+            return ObjectEnvelope.decodeJson(store.get(key), Deletion.class, key)
+                    .storedKeys();
+        } catch (NoSuchFileException _) {
+            // The deletion has ended since the listing.
+            return Set.of();
+        }
     }
 
     byte[] readChunk(String storedKey, long offset) throws IOException {

@@ -75,7 +75,11 @@ record StoredBackup(int formatVersion, BackupManifest manifest, Map<String, Stor
 
     /** Returns the start of the stored keys of all objects of the manifest's incarnation. */
     static String formatPrefix(BackupManifest manifest) {
-        return "objects/" + manifest.incarnationId();
+        return formatPrefix(manifest.incarnationId());
+    }
+
+    static String formatPrefix(String incarnationId) {
+        return "objects/" + incarnationId;
     }
 
     String getStoredKey(String key) {

@@ -21,6 +21,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,23 @@ class BackupStoreTest {
             assertThat(restoreBackup(null))
                     .isEqualTo(interruptsDeletion && remainingCount.get() > 0 ? "other" : "first");
         }
+    }
+
+    @Test
+    void objectsOfAnInterruptedBackupAreDeletedAfterAWeekUnlessReused() throws Exception {
+        writeBackup(backups, START_TIME, "abandoned");
+        writeBackup(backups, START_TIME, "reused");
+        objects.list("backups/").forEach(objects::delete);
+        backups.deleteOldBackups("cluster", 1, START_TIME);
+        backups.deleteOldBackups("cluster", 1, START_TIME.plus(Duration.ofDays(6)));
+        assertThat(writeBackup(backups, START_TIME, "reused")).contains("Copied 0 of");
+        String uploadingKey = "objects/cluster/sources/2/1-2.flush";
+        objects.put(uploadingKey, MemorySegment.ofArray(new byte[1]));
+
+        backups.deleteOldBackups("cluster", 1, START_TIME.plus(Duration.ofDays(8)));
+
+        assertThat(objects.list("objects/")).hasSize(2).contains(uploadingKey);
+        assertThat(restoreBackup(null)).isEqualTo("reused");
     }
 
     @Test
