@@ -21,6 +21,10 @@ Independent tests of release 0.3.0 listed these without a script. The table has 
 | A damaged old manifest stops `--keep` | [Fixed](a9-overlapping-backups.md) |
 | `restore` misses a node that starts too early | [Fixed](a24-restore-refuses-a-valid-target.md) |
 | Discarding rows of a finished source | [Fixed](discard-on-finished-source.md) |
-| The objects of interrupted backups are never deleted | Open, by reading. It costs space only. |
-| A restore does not start if a registered node dies | Open, by reading. It starts when that node returns, or with `admin recover`. |
-| `DEFAULT coalesce(null, 3)`, the position after a `FETCH` portal with a row limit, multipart uploads with lost responses, a view on an enum after an upgrade from 0.2.0 | Not examined |
+| The objects of interrupted backups are never deleted | Fixed: `--keep` deletes an object that has had no manifest for a week (`BackupStoreTest`). Deleting at once would take a running backup's objects. |
+| A restore does not start if a registered node dies | Reproduced; nothing is lost. The nodes now log the remedy, `admin recover`, which `tools/repro/operator/restore_with_a_dead_node.py` runs. A takeover by timeout was rejected, because a paused node could then start the sources a second time. |
+| Ingest logins do not wait for the lease on rights | Reproduced and [fixed](ingest-on-an-isolated-node.md) |
+| `DEFAULT coalesce(null, 3)` is ignored | Intended and documented for a new table, so a log may rely on it. `ADD COLUMN` refuses it (`DefinitionTest`). |
+| The position after a `FETCH` portal with a row limit | Reproduced and [fixed](partly-read-fetch.md) |
+| Multipart uploads with lost responses | No loss: each request is repeated, and a lost completion fails the put (`S3BucketTest`) |
+| A view on an enum after an upgrade from 0.2.0 | No wrong answer: it answers as PostgreSQL does, or fails with `42883` until it is replaced with a cast (`tools/repro/operator/upgraded_view_of_an_enum.py`) |

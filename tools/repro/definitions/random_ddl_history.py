@@ -30,16 +30,26 @@ has_faults = threading.Event()
 
 class FaultyPutHandler(S3RequestHandler):
     def do_PUT(self) -> None:
-        if not (has_faults.is_set() and "/catalog/" in self.path and "If-None-Match" in self.headers and FAULTS.random() < 0.3):
+        if not (has_faults.is_set() and "/catalog/" in self.path and "If-None-Match" in self.headers and FAULTS.random() < 0.6):
             return self.forward_request()
         request = ("PUT", self.path, self.rfile.read(int(self.headers["Content-Length"])),
                    {name: value for name, value in self.headers.items() if name.lower() != "expect"})
 
-        def apply_put() -> None:
+        def apply_put() -> http.client.HTTPResponse:
             connection = http.client.HTTPConnection("127.0.0.1", self.server.target_port, timeout=30)
             connection.request(*request)
-            connection.getresponse()
+            return connection.getresponse()
 
+        fault = FAULTS.choice(("lost", "lost", "delayed", "failed"))
+        if fault != "lost":
+            response = apply_put()
+            status, content = (500, b"<Error><Code>InternalError</Code></Error>") if fault == "failed" else (response.status, response.read())
+            time.sleep(FAULTS.choice((0.5, 2)))
+            self.send_response_only(status)
+            self.send_header("Content-Length", str(len(content)))
+            self.end_headers()
+            self.wfile.write(content)
+            return
         put = threading.Timer(FAULTS.choice((0, 0, 1.5)), apply_put)
         put.start()
         time.sleep(FAULTS.choice((0.05, 0.5)))

@@ -287,6 +287,26 @@ class ConsoleTest {
     }
 
     @Test
+    void eachResultShowsItsAgeAtItsOwnEnd() throws IOException {
+        openPage(1, "#sql");
+        // The snapshot is years old. This moves it to 100 ms before the first result's end, so that seconds are
+        // visible.
+        browser.evaluateScript("""
+                void (Response.prototype.json = async function () {
+                  const response = JSON.parse(await this.text());
+                  for (const result of response.results ?? []) {
+                    result.snapshot_timestamp_micros &&= response.results[0].finished_at_micros - 100000;
+                  }
+                  return response;
+                })""");
+        runInEditor(
+                "SELECT count(*) FROM \"%1$s\"; SELECT pg_sleep(1); SELECT count(*) FROM \"%1$s\"".formatted(MARKUP));
+        waitUntil(() -> assertThat(browser.listTexts("#results .note")).hasSize(3));
+        assertThat(browser.listTexts("#results .note").getFirst()).endsWith("· 100 ms old when the query finished");
+        assertThat(browser.listTexts("#results .note").getLast()).matches(".*\\d (s|min) old when the query finished");
+    }
+
+    @Test
     void liveRowsOmitSourcesThatQueriesDoNotReadAndNameUnservedOnes() throws Exception {
         try (TestCluster other = new TestCluster()) {
             other.execute("""

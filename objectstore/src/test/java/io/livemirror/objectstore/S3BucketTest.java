@@ -1,14 +1,21 @@
 package io.livemirror.objectstore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -42,6 +49,50 @@ class S3BucketTest {
         }
         assertThat(receivedBytes).hasValueGreaterThanOrEqualTo(OBJECT_BYTES);
         assertThat(S3RequestCounter.getCountsByMethod().get("PUT")).isGreaterThanOrEqualTo(previousPutCount + 2);
+    }
+
+    /** The server applies each request, and the response to its first attempt is lost. */
+    @Test
+    void multipartUploadWithLostResponsesStoresTheWholeObject() throws Exception {
+        Set<String> attemptedRequests = ConcurrentHashMap.newKeySet();
+        List<String> completions = new CopyOnWriteArrayList<>();
+        AtomicInteger uploadCount = new AtomicInteger();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    String query = exchange.getRequestURI().getQuery();
+                    String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+                    String method = exchange.getRequestMethod();
+                    boolean isLost = attemptedRequests.add(method + query.replaceAll("uploadId=\\d+", ""));
+                    String response = "<Result/>";
+                    if (query.startsWith("uploads")) {
+                        response = "<Result><UploadId>%d</UploadId></Result>".formatted(uploadCount.incrementAndGet());
+                    } else if (method.equals("PUT")) {
+                        exchange.getResponseHeaders().add("ETag", query.replace('&', '-'));
+                    } else if (method.equals("POST") && completions.contains(body)) {
+                        response = "<Error><Code>NoSuchUpload</Code></Error>";
+                    } else if (method.equals("POST")) {
+                        completions.add(body);
+                    }
+                    if (!isLost) {
+                        exchange.sendResponseHeaders(response.startsWith("<Error>") ? 404 : 200, response.length());
+                        exchange.getResponseBody().write(response.getBytes(UTF_8));
+                    }
+                    exchange.close();
+                });
+        server.start();
+        URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        MemorySegment content = MemorySegment.ofArray(new byte[(int) S3Bucket.PART_BYTES + 1]);
+        try (S3Bucket bucket = new S3Bucket(new S3Settings("mirror", "", "us-east-1", endpoint, "test", "secret", 0))) {
+            // The outcome is unknown, so the caller must repeat the put.
+            assertThatThrownBy(() -> bucket.put("object", content)).isExactlyInstanceOf(IOException.class);
+            bucket.put("object", content);
+        } finally {
+            server.stop(0);
+        }
+        assertThat(completions)
+                .hasSize(2)
+                .allSatisfy(parts ->
+                        assertThat(parts).containsOnlyOnce("partNumber=1").containsOnlyOnce("partNumber=2"));
     }
 
     /** The default credential chain loads this class by name. */

@@ -67,6 +67,14 @@ class DefinitionTest extends ServerTestBase {
     }
 
     @Test
+    void defaultThatCallsAFunctionIsIgnoredOnlyInANewTable() throws IOException {
+        client.queryRows("CREATE TABLE pasted (id int PRIMARY KEY, n int DEFAULT coalesce(null, 3))");
+        assertThat(client.queryRows("SELECT adbin FROM pg_attrdef")).isEmpty();
+        assertThat(client.queryError("ALTER TABLE parcel ADD n int DEFAULT coalesce(null, 3)"))
+                .startsWith("0A000");
+    }
+
+    @Test
     void widenedDefaultKeepsItsValue() throws IOException {
         client.queryRows("ALTER TABLE parcel ADD length real DEFAULT 0.1; ALTER TABLE parcel ALTER length TYPE float8");
         assertThat(client.queryRows("SELECT adbin FROM pg_attrdef")).containsExactly("0.10000000149011612");
