@@ -8,7 +8,7 @@ Found by an independent test of access control. Script: `tools/repro/definitions
 of the nodes, has confirmed its catalog. A statement that removes a right waits until every node has it or the lease has passed.
 Peers are asked with a message that 0.3.0 already acknowledges. The store alone would not do, since queries must survive its outage.
 
-**Left.** A writer that is cut off from the majority, while that majority has also lost the store, cannot reach them.
+[H132](h132-revocation-misses-a-majority.md) covers a writer that is cut off from a majority which has also lost the store.
 
 **Test.** `CatalogConfirmationTest`.
 

@@ -30,7 +30,7 @@ def main() -> tuple[bool, str]:
         try:
             notices = cluster.execute_sql(1, "REVOKE SELECT ON item FROM analyst; DROP ROLE analyst").notices
         except SqlError as error:
-            return True, f"DROP ROLE reported the partition: {error}"
+            return not IS_CONTROL, f"DROP ROLE reported the partition: {error}"
         time.sleep(15)
         source.insert_rows(1000, 1000)
         status, output = run_command(*query)

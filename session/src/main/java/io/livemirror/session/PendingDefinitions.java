@@ -62,6 +62,13 @@ record PendingDefinitions(
         }
     }
 
+    /** Follows the commit. A statement on rights can repeat one that has failed here, so it covers the earlier versions too. */
+    void requireRevocations(SqlService service) {
+        boolean isRepetition = catalog.equals(base)
+                && changes.stream().anyMatch(change -> change.commandTag().matches("REVOKE|(ALTER|DROP) ROLE"));
+        service.environment.propagator().requireRevocations(isRepetition ? 0 : base.version());
+    }
+
     boolean changesSources() {
         return !catalog.sources().equals(base.sources());
     }

@@ -20,6 +20,7 @@ import io.livemirror.system.SourceReadiness;
 import io.livemirror.system.SqlEnvironment;
 import io.livemirror.system.StatusExchange;
 import io.livemirror.system.SystemTables;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -135,9 +136,18 @@ public final class SqlService implements AutoCloseable {
 
     /** Waits until this node knows all revocations. Where anyone can log in as this superuser, there is nothing to protect. */
     void confirmRights(RoleDefinition role) {
-        if (environment.requiresPassword() || !role.administrator() || role.scramVerifier() != null) {
+        if (needsConfirmation(role)) {
             environment.propagator().confirmRights();
         }
+    }
+
+    /** Like {@link #confirmRights}, but returns false after {@code timeout}. */
+    public boolean tryConfirmRights(RoleDefinition role, Duration timeout) {
+        return !needsConfirmation(role) || environment.propagator().tryConfirmRights(timeout);
+    }
+
+    private boolean needsConfirmation(RoleDefinition role) {
+        return environment.requiresPassword() || !role.administrator() || role.scramVerifier() != null;
     }
 
     /**

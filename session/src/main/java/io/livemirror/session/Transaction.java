@@ -200,6 +200,7 @@ final class Transaction {
                     !areDefinitionsInterrupted && !isExplicit(),
                     message -> warnings.accept(SqlState.WARNING, message));
             listener.onDefinitionsCommitted(committed.changes());
+            committed.requireRevocations(service);
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.DeflaterOutputStream;
@@ -40,6 +41,8 @@ public final class CatalogExchange implements MessageReceiver {
     private final Executor executor;
     private final Map<Integer, Long> acknowledgedVersions = new HashMap<>();
     private final Set<Integer> unreachableNodeIds = new HashSet<>();
+    /** By node id, this node's version when that one was last found stopped. It reads the object store when it starts. */
+    private final Map<Integer, Long> refusalVersions = new HashMap<>();
     /** By node id, when the unanswered request for its version was first sent, and when the last answered one was. */
     private final Map<Integer, Long> requestNanos = new HashMap<>();
 
@@ -84,6 +87,19 @@ public final class CatalogExchange implements MessageReceiver {
     public synchronized void onDisconnected(int nodeId) {
         unreachableNodeIds.add(nodeId);
         notifyAll();
+    }
+
+    @Override
+    public synchronized void onRefused(int nodeId) {
+        refusalVersions.put(nodeId, catalogs.getCatalog().version());
+    }
+
+    /** Returns the peers that may run without {@code version}. */
+    synchronized Set<Integer> listOutdatedNodeIds(long version) {
+        Set<Integer> nodeIds = new TreeSet<>(listPeerIds());
+        nodeIds.removeIf(nodeId -> acknowledgedVersions.getOrDefault(nodeId, 0L) >= version
+                || refusalVersions.getOrDefault(nodeId, 0L) >= version);
+        return nodeIds;
     }
 
     /** Sends this node's catalog to all others, and waits until the reachable ones have {@code version}. */

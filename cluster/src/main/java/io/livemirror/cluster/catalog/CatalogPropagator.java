@@ -5,11 +5,14 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.protocol.transport.Transport;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +37,15 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
     // One thread can block on the object store, which must not delay a peer's catalog.
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
             2, Thread.ofPlatform().name("catalog-", 1).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    /** No node applies a right that this version lacks. */
+    private final AtomicLong enforcedVersion = new AtomicLong();
+
     private volatile boolean isReading;
     private volatile long readStartNanos = System.nanoTime();
     private volatile long storeConfirmedNanos = readStartNanos - RIGHTS_LEASE.toNanos();
     private volatile @Nullable LivemirrorException readFailure;
     private volatile long revocationVersion;
+    private volatile UnaryOperator<Set<Integer>> storeReaderProbe = _ -> Set.of();
     private Catalog previousCatalog;
 
     private CatalogPropagator(CatalogService catalogs, Transport transport) {
@@ -72,6 +79,58 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
         requireConfirmation(System.nanoTime() - RIGHTS_LEASE.toNanos());
     }
 
+    /** Like {@link #confirmRights}, but returns false after {@code timeout}. */
+    public boolean tryConfirmRights(Duration timeout) {
+        return waitForConfirmation(System.nanoTime() - RIGHTS_LEASE.toNanos(), timeout);
+    }
+
+    /** Sets a function that returns those of some nodes which have read the object store during its call. */
+    public void setStoreReaderProbe(UnaryOperator<Set<Integer>> probe) {
+        storeReaderProbe = probe;
+    }
+
+    /**
+     * Returns once no node can apply a right that a version after {@code baseVersion} has removed. Nodes without the object
+     * store confirm each other's rights, so those that lack the revocation must be no majority.
+     */
+    public void requireRevocations(long baseVersion) {
+        requireRevocations(baseVersion, CONFIRMATION_TIMEOUT);
+    }
+
+    void requireRevocations(long baseVersion, Duration timeout) {
+        long version = revocationVersion;
+        if (version <= Math.max(baseVersion, enforcedVersion.get())) {
+            return;
+        }
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Set<Integer> nodeIds = exchange.listOutdatedNodeIds(version);
+        while (isMajority(nodeIds)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new LivemirrorException(
+                        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                        ("the change is stored, but it is unknown whether it applies on nodes %s. They keep the old rights"
+                                        + " until they reach this node or the object store, or are stopped")
+                                .formatted(nodeIds));
+            }
+            exchange.requestVersions();
+            LockSupport.parkNanos(MAX_CHECK_INTERVAL_NANOS);
+            nodeIds.retainAll(exchange.listOutdatedNodeIds(version));
+            if (isMajority(nodeIds)) {
+                nodeIds.removeAll(storeReaderProbe.apply(nodeIds));
+            }
+        }
+        if (!nodeIds.isEmpty()) {
+            // Until now, the others could renew these nodes' leases.
+            exchange.requestVersions();
+            exchange.waitForAllNodes(version, RIGHTS_LEASE);
+        }
+        enforcedVersion.accumulateAndGet(version, Math::max);
+    }
+
+    private boolean isMajority(Set<Integer> nodeIds) {
+        return 2 * nodeIds.size() > getCatalog().nodes().size();
+    }
+
     /** Like {@link #confirmCatalog}, but returns the known version after {@code timeout}. */
     public Catalog tryConfirmCatalog(Duration timeout) {
         waitForConfirmation(System.nanoTime(), timeout);
@@ -94,7 +153,11 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
     private void announceVersion(long version) {
         exchange.announceVersion(version, ACKNOWLEDGEMENT_TIMEOUT);
         if (revocationVersion >= version) {
+            boolean canRenewLeases = isMajority(exchange.listOutdatedNodeIds(version));
             exchange.waitForAllNodes(version, RIGHTS_LEASE);
+            if (!canRenewLeases) {
+                enforcedVersion.accumulateAndGet(version, Math::max);
+            }
         }
     }
 

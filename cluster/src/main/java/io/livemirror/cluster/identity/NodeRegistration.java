@@ -46,6 +46,7 @@ public final class NodeRegistration implements AutoCloseable {
     private static final Duration SAME_ADDRESS_PROBE_TIMEOUT = Duration.ofSeconds(3);
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration READER_PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final int POLLS_PER_CATALOG_CHECK = 20;
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
     /** Allows for a forwarder's retries, and is below the 10 s after which a node ends a TLS handshake. */
@@ -146,6 +147,16 @@ public final class NodeRegistration implements AutoCloseable {
         long intervalMillis = StoreProbe.POLL_INTERVAL.toMillis();
         var _ = executor.scheduleWithFixedDelay(
                 () -> pollStore(fatalErrorHandler), 0, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns those of {@code nodeIds} that answer two probes, and so have read the stored catalog between them. */
+    public Set<Integer> listStoreReaders(Set<Integer> nodeIds) {
+        try {
+            return probe.listRunningNodeIds(
+                    probe.listRunningNodeIds(nodeIds, READER_PROBE_TIMEOUT), READER_PROBE_TIMEOUT);
+        } catch (IOException _) {
+            return Set.of();
+        }
     }
 
     void claimNodeId() throws IOException {

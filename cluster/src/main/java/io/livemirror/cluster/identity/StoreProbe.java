@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,26 @@ record StoreProbe(ObjectStore objectStore) {
             }
         }
         return false;
+    }
+
+    /** Returns those of {@code nodeIds} that answer a new request within {@code timeout}. */
+    Set<Integer> listRunningNodeIds(Set<Integer> nodeIds, Duration timeout) throws IOException {
+        List<Integer> orderedIds = List.copyOf(nodeIds);
+        List<String> earlierResponses = readResponses(orderedIds);
+        writeRequest();
+        Set<Integer> runningIds = new TreeSet<>();
+        for (long remainingCount = timeout.dividedBy(POLL_INTERVAL);
+                remainingCount > 0 && !runningIds.equals(nodeIds);
+                remainingCount--) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            List<String> responses = readResponses(orderedIds);
+            for (int index = 0; index < orderedIds.size(); index++) {
+                if (!responses.get(index).equals(earlierResponses.get(index))) {
+                    runningIds.add(orderedIds.get(index));
+                }
+            }
+        }
+        return runningIds;
     }
 
     /** Records that a node has found an older catalog than its own, which its repair then hides from the other nodes. */

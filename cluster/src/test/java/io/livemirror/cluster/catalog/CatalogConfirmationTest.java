@@ -9,14 +9,18 @@ import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes, of which the third can lose the object store and its peers. */
 class CatalogConfirmationTest {
@@ -58,6 +62,28 @@ class CatalogConfirmationTest {
 
         isThirdConnected = true;
         assertThat(third.confirmCatalog()).isEqualTo(revoked);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"connected", "stopped", "reading"})
+    void revocationFailsWhileAMajorityMayLackIt(String peerState) {
+        CatalogPropagator third = propagators.getLast();
+        isThirdConnected = false;
+        long baseVersion = first.getCatalog().version();
+        first.update(
+                editor -> editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password")));
+        third.confirmCatalog();
+
+        assertThatThrownBy(() -> third.requireRevocations(baseVersion, Duration.ofMillis(50)))
+                .hasMessageContaining("unknown whether it applies on nodes [1, 2]");
+        third.requireRevocations(baseVersion + 1, Duration.ZERO);
+
+        switch (peerState) {
+            case "connected" -> isThirdConnected = true;
+            case "stopped" -> List.of(1, 2).forEach(receivers.get(3)::onRefused);
+            default -> third.setStoreReaderProbe(Set::copyOf);
+        }
+        third.requireRevocations(baseVersion);
     }
 
     private final class DirectTransport implements Transport {

@@ -15,6 +15,7 @@ import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.ingest.IngestMessage.Request;
 import io.livemirror.protocol.ingest.StreamMessage;
 import io.livemirror.server.security.Authenticator;
+import io.livemirror.session.SqlService;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,12 +23,14 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +41,11 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private static final Logger LOGGER = LoggerFactory.getLogger(IngestConnection.class);
     private static final long KEEP_ALIVE_INTERVAL_MILLIS = 100;
     private static final long REFRESH_TIMEOUT_MILLIS = 500;
+    /** A client asks one node at a time, and does not try the next before this one closes the connection. */
+    private static final Duration LOGIN_CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration SESSION_CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(1);
 
     /** How long a connection may exist without a session, before its request or after its last response. */
     private static final long IDLE_TIMEOUT_SECONDS = 30;
@@ -52,6 +60,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private final IngestCodec codec;
     private final CatalogService catalogs;
     private final Authenticator authenticator;
+    private final SqlService sql;
     private final SourceHost host;
     private @Nullable SessionLink link;
     private Map<Integer, NodeDefinition> announcedNodes = Map.of();
@@ -67,12 +76,14 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             IngestCodec codec,
             CatalogService catalogs,
             Authenticator authenticator,
+            SqlService sql,
             SourceHost host) {
         this.socket = socket;
         this.gate = gate;
         this.codec = codec;
         this.catalogs = catalogs;
         this.authenticator = authenticator;
+        this.sql = sql;
         this.host = host;
     }
 
@@ -132,21 +143,45 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                 throw LivemirrorException.createUnsupported("ingest protocol version " + request.protocolVersion());
             }
             String client = "an ingest connection from " + socket.remoteAddress();
-            RoleDefinition role = login == null
+            RoleDefinition authenticated = login == null
                     ? authenticator.authenticate(request.user(), request.password(), client)
                     : authenticator.authenticateProof(
                             login.user, login.exchange, String.valueOf(request.password()), client);
+            if (!confirmRights(authenticated, LOGIN_CONFIRMATION_TIMEOUT)) {
+                return;
+            }
+            RoleDefinition role = sql.confirmLogin(authenticated);
             SourceDefinition source = request.sourceName() == null ? null : findSource(request.sourceName(), role);
             if (request.startsSession()) {
                 socket.eventLoop().execute(() -> startSession(role));
+                while (socket.isActive() && confirmRights(role, SESSION_CONFIRMATION_TIMEOUT)) {
+                    LockSupport.parkNanos(CONFIRMATION_INTERVAL.toNanos());
+                }
             } else {
                 Catalog catalog = source == null ? tryRefreshCatalog() : catalogs.getCatalog();
                 var _ = socket.write(createDirectory(catalog, source == null ? 0 : source.id()));
                 sendDescription(catalog, request);
             }
         } catch (LivemirrorException e) {
-            sendLastMessage(IngestMessage.Failure.fromException(e));
+            if (e.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+                // The lease has expired between the two confirmations of the login.
+                var _ = socket.close();
+            } else {
+                sendLastMessage(IngestMessage.Failure.fromException(e));
+            }
         }
+    }
+
+    /** Closes the connection if this node may have missed a revocation. A client would take an error as final. */
+    private boolean confirmRights(RoleDefinition role, Duration timeout) {
+        if (sql.tryConfirmRights(role, timeout)) {
+            return true;
+        }
+        LOGGER.info(
+                "Closing the ingest connection from {}: this node reaches neither the object store nor a majority of the nodes to confirm its rights",
+                socket.remoteAddress());
+        var _ = socket.close();
+        return false;
     }
 
     /** Reads the catalog from the object store if that answers in time. The client also compares the nodes' versions. */

@@ -7,6 +7,7 @@ import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.transport.EventLoops;
 import io.livemirror.protocol.transport.Listeners;
 import io.livemirror.server.security.Authenticator;
+import io.livemirror.session.SqlService;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -23,6 +24,7 @@ public final class IngestServer implements AutoCloseable {
             int threadCount,
             CatalogService catalogs,
             Authenticator authenticator,
+            SqlService sql,
             SourceHost host)
             throws IOException {
         eventLoops = EventLoops.createForNode("ingest", threadCount);
@@ -31,7 +33,8 @@ public final class IngestServer implements AutoCloseable {
             IngestCodec codec = IngestCodec.createForServer();
             FrameGate gate = new FrameGate(socket, frameMemory);
             socket.pipeline()
-                    .addLast(gate, codec, new IngestConnection(socket, gate, codec, catalogs, authenticator, host));
+                    .addLast(
+                            gate, codec, new IngestConnection(socket, gate, codec, catalogs, authenticator, sql, host));
         });
     }
 

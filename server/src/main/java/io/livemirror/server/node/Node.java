@@ -137,6 +137,7 @@ final class Node {
         cipher.encryptStoredUrls(catalogs);
         Transport transport = startTransport(catalogs);
         CatalogPropagator propagator = addService(CatalogPropagator.start(catalogs, transport));
+        propagator.setStoreReaderProbe(registration::listStoreReaders);
         setFirstPassword(catalogs);
         registration.registerNode(fatalErrorHandler);
 
@@ -289,6 +290,7 @@ final class Node {
                 networkThreadCount,
                 catalogs,
                 authenticator,
+                sql,
                 host));
         addService(new HttpListener(
                 config.createListenAddress(node.httpPort()),

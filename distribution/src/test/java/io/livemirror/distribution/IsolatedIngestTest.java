@@ -1,0 +1,51 @@
+package io.livemirror.distribution;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.client.ClientOptions;
+import io.livemirror.client.IngestClient;
+import io.livemirror.client.SourceWriter;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.distribution.fixture.TestCluster;
+import io.livemirror.objectstore.DirectoryObjectStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A node that alone holds a source, and reaches neither the object store nor the other node, which could revoke a right. */
+class IsolatedIngestTest {
+    @Test
+    void nodeServesNoRoleUntilItCanConfirmItsRights() throws Exception {
+        try (TestCluster cluster = new TestCluster(1, "1g")) {
+            cluster.execute("CREATE SOURCE shard; CREATE USER agent; GRANT INGEST ON SOURCE shard TO agent");
+            Path store = cluster.getDirectory().resolve("objects");
+            new CatalogService(new DirectoryObjectStore(store))
+                    .update(editor -> editor.putNode(new NodeDefinition(2, "127.0.0.1", 0, 0, 0, 0, "", true)));
+            cluster.execute("CREATE TABLE parcel (id int PRIMARY KEY)");
+            ClientOptions options =
+                    ClientOptions.forServers(cluster.getIngestAddresses()).withCredentials("agent", null);
+            try (IngestClient client = new IngestClient(options);
+                    SourceWriter writer = client.openSource("shard")) {
+                Path unmountedStore = Files.move(store, store.resolveSibling("unmounted"));
+
+                waitUntil(() -> {
+                    try (IngestClient newClient = new IngestClient(options)) {
+                        assertThatThrownBy(newClient::listTables).hasMessageContaining("cannot reach any node");
+                    }
+                });
+                waitUntil(() -> {
+                    writer.heartbeat(Math.max(0, writer.getWatermark()) + 1);
+                    assertThat(writer.awaitSaved(Duration.ofSeconds(2))).isFalse();
+                });
+
+                Files.move(unmountedStore, store);
+                assertThat(writer.awaitSaved(Duration.ofSeconds(60))).isTrue();
+                assertThat(client.listTables()).hasSize(1);
+            }
+        }
+    }
+}
