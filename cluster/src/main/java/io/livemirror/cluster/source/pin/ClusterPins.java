@@ -62,6 +62,9 @@ public final class ClusterPins implements MessageReceiver {
     private final SortedMap<Integer, ReplicaPins> replicas = new TreeMap<>();
     private final Map<Long, LeaseConfirmation> confirmations = new HashMap<>();
     private final Set<Long> revokedTimestamps = new HashSet<>();
+    private final SilentPeerLeases silentPeers;
+    /** The ids of the revoked leases among those that any node holds for silent peers. */
+    private final Set<Long> revokedLeaseIds = new HashSet<>();
     /** The peers that may know leases from before this process started, and have neither answered nor failed to. */
     private final Set<Integer> unheardPeerIds;
 
@@ -71,6 +74,7 @@ public final class ClusterPins implements MessageReceiver {
     private Map<Integer, List<SnapshotLease>> appliedLeases = new TreeMap<>();
 
     private volatile long @Nullable [] durableTimestamps;
+    private volatile long @Nullable [] retainedTimestamps;
     private long nextProbeMicros;
     private final Map<Long, SnapshotLease> ownLeases = new LinkedHashMap<>();
     private boolean hasOwnChanges;
@@ -90,6 +94,7 @@ public final class ClusterPins implements MessageReceiver {
         this.restoreExecutor = restoreExecutor;
         nodeId = transport.getLocalNodeId();
         table = new LeaseTable(nodeId, clock.getOriginMicros());
+        silentPeers = new SilentPeerLeases(-clock.getOriginMicros());
         unheardPeerIds = new HashSet<>(memberIds);
         unheardPeerIds.remove(nodeId);
         setMemberIds(memberIds);
@@ -158,7 +163,9 @@ public final class ClusterPins implements MessageReceiver {
     /** Returns the gateways whose transactions or cursors hold a snapshot that this node has not revoked. */
     public synchronized Set<Integer> listDurableGatewayIds() {
         return appliedLeases.entrySet().stream()
-                .filter(entry -> entry.getValue().stream().anyMatch(lease -> lease.isDurable() && !isRevoked(lease)))
+                .filter(entry -> entry.getValue().stream()
+                        .anyMatch(
+                                lease -> lease.isDurable() && !lease.sourceIds().isEmpty() && !isRevoked(lease)))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }
@@ -187,8 +194,23 @@ public final class ClusterPins implements MessageReceiver {
             replicas.put(sourceId, replica);
             applyLeases(sourceId, replica, leasesByTimestamp.keySet());
         }
-        store.setLeasedRange(unheardPeerIds.isEmpty() ? replica.computeLeasedRange() : null);
-        return Math.min(horizonMicros, replica.pinAppliedTimestamps());
+        long reservedMicros = silentPeers.limitHorizon(sourceId, store, revokedLeaseIds);
+        store.setLeasedRange(
+                unheardPeerIds.isEmpty() && reservedMicros == Long.MAX_VALUE ? replica.computeLeasedRange() : null);
+        return Math.min(Math.min(horizonMicros, reservedMicros), replica.pinAppliedTimestamps());
+    }
+
+    /**
+     * Takes and ends the leases for silent peers. Call it in each round, before {@code horizonMicros} advances. {@code reportMicros} has,
+     * by peer id, the receipt time of each report since the last call. {@code savedWatermarks} is by source id.
+     */
+    public synchronized void updateSilentPeers(
+            Map<Integer, Long> reportMicros,
+            Map<Integer, Long> savedWatermarks,
+            Set<Integer> memberIds,
+            long horizonMicros) {
+        hasOwnChanges |= silentPeers.updateLeases(reportMicros, memberIds, horizonMicros, clock.getMicros(), ownLeases);
+        silentPeers.recordWatermarks(savedWatermarks);
     }
 
     /** Releases the pins of a store that is closing. */
@@ -199,16 +221,21 @@ public final class ClusterPins implements MessageReceiver {
         }
     }
 
-    /** Returns the sorted timestamps whose checkpoints must be kept, or null while this node may be missing some. */
+    /** Returns the sorted timestamps of transactions and cursors, or null while this node may be missing some. */
     public long @Nullable [] findDurableTimestamps() {
         return durableTimestamps;
+    }
+
+    /** Like {@link #findDurableTimestamps}, with those for silent peers. Their checkpoints must be kept. */
+    public long @Nullable [] findRetainedTimestamps() {
+        return retainedTimestamps;
     }
 
     public boolean hasExcessPinnedMemory() {
         return storage.hasExcessPinnedMemory();
     }
 
-    /** Gives up the oldest snapshot that this node has held for {@code minAge}, and returns its timestamp. */
+    /** Gives up the leases for silent peers and the oldest snapshot that this node has held for {@code minAge}, and returns its timestamp. */
     public synchronized OptionalLong revokeOldestPin(Duration minAge) {
         OptionalLong oldest = listPins().stream()
                 .filter(pin -> pin.ageMicros() >= TimeUnit.MICROSECONDS.convert(minAge))
@@ -217,8 +244,13 @@ public final class ClusterPins implements MessageReceiver {
         if (oldest.isPresent()) {
             revokedTimestamps.add(oldest.getAsLong());
             replicas.forEach((sourceId, replica) -> applyLeases(sourceId, replica, List.of(oldest.getAsLong())));
-            applyLeases();
         }
+        revokedLeaseIds.clear();
+        leasesByTimestamp.values().stream()
+                .flatMap(List::stream)
+                .filter(lease -> lease.sourceIds().isEmpty())
+                .forEach(lease -> revokedLeaseIds.add(lease.id()));
+        applyLeases();
         return oldest;
     }
 
@@ -338,6 +370,7 @@ public final class ClusterPins implements MessageReceiver {
     @Override
     public synchronized void onRefused(int peerId) {
         monitor.recordRefusal(peerId);
+        silentPeers.recordRefusal(peerId, clock.getMicros());
         applyLeases();
     }
 
@@ -395,7 +428,8 @@ public final class ClusterPins implements MessageReceiver {
         revokedTimestamps.retainAll(leasesByTimestamp.keySet());
         replicas.forEach((sourceId, replica) -> applyLeases(sourceId, replica, changedTimestamps));
         if (unheardPeerIds.isEmpty()) {
-            durableTimestamps = listDurableTimestamps();
+            durableTimestamps = listDurableTimestamps(false);
+            retainedTimestamps = listDurableTimestamps(true);
         }
     }
 
@@ -421,12 +455,14 @@ public final class ClusterPins implements MessageReceiver {
         }
     }
 
-    private long[] listDurableTimestamps() {
+    private long[] listDurableTimestamps(boolean includesSilentPeers) {
         long[] timestamps = new long[leasesByTimestamp.size()];
         int count = 0;
         for (List<SnapshotLease> leases : leasesByTimestamp.values()) {
             for (SnapshotLease lease : leases) {
-                if (lease.isDurable() && !isRevoked(lease)) {
+                if (lease.isDurable()
+                        && !isRevoked(lease)
+                        && (includesSilentPeers || !lease.sourceIds().isEmpty())) {
                     timestamps[count++] = lease.timestampMicros();
                     break;
                 }
@@ -436,7 +472,8 @@ public final class ClusterPins implements MessageReceiver {
     }
 
     private boolean isRevoked(SnapshotLease lease) {
-        return revokedTimestamps.contains(lease.timestampMicros());
+        return revokedTimestamps.contains(lease.timestampMicros())
+                || (lease.sourceIds().isEmpty() && revokedLeaseIds.contains(lease.id()));
     }
 
     private void applyLeases(int sourceId, ReplicaPins replica, Collection<Long> timestamps) {

@@ -51,6 +51,9 @@ public final class WatermarkExchange {
     /** When each node's report last arrived along the topology. */
     private final Map<Integer, Long> relayMicros = new HashMap<>();
 
+    /** When each peer's newest report arrived by any path, if that was in this round. */
+    private final Map<Integer, Long> reportMicros = new HashMap<>();
+
     private final Deque<Observation> observations = new ArrayDeque<>();
     private Catalog catalog;
     private ReportTopology topology = new ReportTopology(new TreeMap<>(), Set.of(), 0);
@@ -173,6 +176,10 @@ public final class WatermarkExchange {
         heldReports.values().removeIf(held -> nowMicros - held.receiptMicros > WatermarkTable.SILENCE_MICROS);
         table.expireSilentPeers();
         pins.probeGateways();
+        Map<Integer, Long> savedWatermarks = new HashMap<>();
+        replicas.forEach((sourceId, report) -> savedWatermarks.put(sourceId, report.savedWatermarkMicros()));
+        pins.updateSilentPeers(reportMicros, savedWatermarks, catalog.nodes().keySet(), horizonMicros);
+        reportMicros.clear();
         pins.applyChanges();
         advanceHorizon(peerHorizonMicros);
         updateNeighbors(nowMicros);
@@ -325,6 +332,7 @@ public final class WatermarkExchange {
             HeldReport previous = heldReports.get(report.getKey());
             if (previous == null || report.compareAge(previous.report) > 0) {
                 heldReports.put(report.getKey(), new HeldReport(report, ++sequence, nowMicros));
+                reportMicros.put(report.nodeId(), nowMicros);
             }
             if (isRelayed) {
                 relayMicros.put(report.nodeId(), nowMicros);

@@ -1,0 +1,132 @@
+package io.livemirror.cluster.source.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.source.pin.ClusterPins;
+import io.livemirror.cluster.source.pin.PinResult;
+import io.livemirror.cluster.source.pin.SnapshotLease;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lease that begins where only its gateway and one replica can learn of it. */
+class PartitionedLeaseTest {
+    private static final int LEADER_ID = 1;
+    private static final int FOLLOWER_ID = 2;
+    private static final int GATEWAY_ID = 4;
+    private static final long LEASE_ID = 7;
+
+    private SimulatedCluster cluster;
+    private ScriptedStream stream;
+    private int sourceId;
+    private long sequence;
+    private long timestampMicros;
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void otherSideKeepsTheSnapshot(long seed) {
+        startCluster(seed);
+        long leasedSequence = sequence;
+        SnapshotLease lease = SnapshotLease.create(
+                LEASE_ID,
+                timestampMicros,
+                List.copyOf(cluster.getCatalog().sources().values()),
+                true,
+                0);
+        isolateNodes(List.of(GATEWAY_ID, FOLLOWER_ID));
+        sendTransactions(10);
+        getPins(GATEWAY_ID).addLease(lease);
+        sendTransactions(150);
+        assertThat(getPins(FOLLOWER_ID).listPins()).hasSize(1);
+        assertThat(getPins(LEADER_ID).isLeased(LEASE_ID)).isFalse();
+        assertThat(getHorizonMicros()).isGreaterThan(lease.timestampMicros());
+
+        cluster.getNode(FOLLOWER_ID).kill();
+        cluster.network.heal();
+        sendTransactions(100);
+        cluster.waitUntil("the leader restores the snapshot", () -> {
+            PinResult result = getPins(LEADER_ID).pinSource(sourceId, lease.timestampMicros());
+            assertThat(result).isNotEqualTo(PinResult.Refusal.DISCARDED);
+            if (result instanceof PinResult.Pinned pinned) {
+                assertThat(cluster.snapshotChecker.readRows(pinned.pin()))
+                        .map(Map.Entry::getKey)
+                        .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, leasedSequence)
+                                .boxed()
+                                .toList());
+                pinned.release().run();
+            }
+            return result instanceof PinResult.Pinned;
+        });
+        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).containsExactly(lease.timestampMicros());
+    }
+
+    @Test
+    void killedNodeRetainsNothing() {
+        startCluster(1);
+        cluster.getNode(GATEWAY_ID).kill();
+        long killMicros = timestampMicros;
+        sendTransactions(10);
+        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isEmpty();
+        assertThat(getHorizonMicros()).isGreaterThan(killMicros);
+    }
+
+    @Test
+    void fullDiskRevokesWhatIsKeptForASilentNode() {
+        startCluster(1);
+        isolateNodes(List.of(GATEWAY_ID));
+        sendTransactions(10);
+        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isNotEmpty();
+        assertThat(getPins(LEADER_ID).listDurableGatewayIds()).isEmpty();
+        assertThat(getPins(LEADER_ID).revokeOldestPin(Duration.ZERO)).isEmpty();
+        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isEmpty();
+    }
+
+    private void startCluster(long seed) {
+        cluster = new SimulatedCluster(seed, 5);
+        cluster.holdsRandomPins = false;
+        sourceId = cluster.createSource();
+        cluster.moveSource(sourceId, List.of(1, 2, 3));
+        cluster.waitUntil("the source has a leader", cluster::isSettled);
+        stream = new ScriptedStream(cluster, sourceId, 0);
+        sendTransactions(20);
+    }
+
+    private void isolateNodes(List<Integer> nodeIds) {
+        cluster.nodes.stream()
+                .filter(node -> !nodeIds.contains(node.id))
+                .forEach(node -> nodeIds.forEach(id -> cluster.network.partition(id, node.id)));
+    }
+
+    private void sendTransactions(int count) {
+        for (int index = 0; index < count; index++) {
+            timestampMicros = cluster.scheduler.getWallMicros();
+            stream.addTransaction(++sequence, timestampMicros)
+                    .addHeartbeat(timestampMicros)
+                    .send();
+            cluster.scheduler.runFor(Scheduler.SECOND / 5);
+        }
+    }
+
+    private long getHorizonMicros() {
+        return cluster.getNode(LEADER_ID)
+                .process
+                .sourceNode
+                .getStores()
+                .get(sourceId)
+                .getHorizon();
+    }
+
+    private ClusterPins getPins(int nodeId) {
+        return cluster.getNode(nodeId).process.sourceNode.getPins();
+    }
+}
