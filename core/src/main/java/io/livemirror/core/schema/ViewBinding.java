@@ -13,10 +13,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeZoneId of the creating session, or null if a release before 0.4.0 created the view
  * @param createdMicros the value of the constant {@code 'now'}
+ * @param renamedLabels oldest first
  */
-public record ViewBinding(@Nullable String timeZoneId, long createdMicros, List<Reference> references) {
+public record ViewBinding(
+        @Nullable String timeZoneId,
+        long createdMicros,
+        List<Reference> references,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RenamedLabel> renamedLabels) {
     public ViewBinding {
         references = List.copyOf(references);
+        renamedLabels = List.copyOf(Objects.requireNonNullElse(renamedLabels, List.of()));
+    }
+
+    public ViewBinding(@Nullable String timeZoneId, long createdMicros, List<Reference> references) {
+        this(timeZoneId, createdMicros, references, List.of());
     }
 
     /**
@@ -127,6 +137,10 @@ public record ViewBinding(@Nullable String timeZoneId, long createdMicros, List<
     }
 
     public ViewBinding withReferences(List<Reference> newReferences) {
-        return new ViewBinding(timeZoneId, createdMicros, newReferences);
+        return new ViewBinding(timeZoneId, createdMicros, newReferences, renamedLabels);
+    }
+
+    public ViewBinding withRenamedLabels(List<RenamedLabel> labels) {
+        return new ViewBinding(timeZoneId, createdMicros, references, labels);
     }
 }

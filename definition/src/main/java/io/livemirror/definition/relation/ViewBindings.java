@@ -144,8 +144,9 @@ public final class ViewBindings {
         ViewBinding binding = view.binding();
         if (binding != null) {
             binding = binding.withReferences(binding.references().stream()
-                    .map(reference -> resolveColumns(catalog, view, reference))
-                    .toList());
+                            .map(reference -> resolveColumns(catalog, view, reference))
+                            .toList())
+                    .withRenamedLabels(LabelResolver.resolveLabels(catalog, binding.renamedLabels()));
         }
         return new Relation.View(view.schemaName(), view.name(), view.columnNames(), view.queryText(), binding);
     }

@@ -171,6 +171,49 @@ class ShardedViewTest extends TwoShardTestBase {
         assertColumnFails("cost", "has been dropped");
     }
 
+    @Test
+    void enumConstantFollowsItsRenamedValue() throws Exception {
+        executeOnShards("""
+                CREATE TYPE plan AS ENUM ('free', 'pro'); CREATE TYPE tier AS ENUM ('pro');
+                CREATE TABLE account (id int PRIMARY KEY, plan plan, tier tier DEFAULT 'pro');
+                INSERT INTO account VALUES (1, 'free'), (2, 'pro')""");
+        assertAllEqualAfterLoad("TABLE account");
+        cluster.execute("""
+                CREATE VIEW paying AS SELECT id FROM account WHERE plan = 'pro' AND tier = 'pro';
+                CREATE VIEW listed AS SELECT id FROM account WHERE plan IN ('free', 'pro');
+                CREATE VIEW nested AS SELECT id FROM paying UNION SELECT id FROM account WHERE plan = 'pro';
+                CREATE VIEW in_array AS SELECT id FROM account WHERE plan = ANY ('{free,pro}')""");
+        for (Shard source : shards) {
+            source.execute(
+                    "ALTER TYPE plan RENAME VALUE 'pro' TO 'legacy'",
+                    "ALTER TYPE plan ADD VALUE 'pro'",
+                    "INSERT INTO account VALUES (3, 'pro')");
+            assertEqualAfterLoad(source, "TABLE account");
+            if (source.equals(shard)) {
+                assertThatThrownBy(() -> queryShards("TABLE paying")).hasMessageContaining("only some shards");
+            }
+        }
+        assertThat(queryShards("TABLE paying")).containsExactly("2", "2");
+        assertThat(queryShards("TABLE listed")).containsExactlyInAnyOrder("1", "1", "2", "2");
+        assertThatThrownBy(() -> queryShards("TABLE in_array")).hasMessageContaining("CREATE OR REPLACE VIEW");
+
+        cluster.execute("CREATE OR REPLACE VIEW paying AS SELECT id FROM account WHERE plan = 'pro'");
+        executeOnShards("ALTER TYPE plan RENAME TO tariff; ALTER TYPE tariff RENAME VALUE 'pro' TO 'plus'");
+        assertAllEqualAfterLoad("TABLE account");
+        assertThat(queryShards("TABLE paying")).containsExactly("3", "3");
+        assertThat(queryShards("TABLE nested")).containsExactlyInAnyOrder("2", "3");
+    }
+
+    @Test
+    void copyThatWasNeverMirroredKeepsTheGrantsOfTheTableThatItReplaces() throws Exception {
+        String role = createPriceReader("granted");
+        executeOnShards("CREATE TABLE rebuilt AS TABLE item");
+        waitForLoads();
+        executeOnShards("DROP TABLE item; ALTER TABLE rebuilt RENAME TO item; ALTER TABLE item ADD PRIMARY KEY (id)");
+        waitForLoads();
+        assertThat(queryAs(role, "price")).containsExactly("100", "100");
+    }
+
     private String createPriceReader(String prefix) throws Exception {
         String role = prefix + "_" + second.name();
         cluster.execute("CREATE ROLE %1$s; GRANT SELECT (id, price) ON item TO %1$s".formatted(role));

@@ -3,6 +3,7 @@ package io.livemirror.execution.expression;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression.Cast;
 import io.livemirror.execution.expression.Expression.Parameter;
@@ -11,10 +12,14 @@ import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's rules for when one type converts to another, and for the common type of several. */
 public final class Coercions {
+    private static final ScopedValue<BiFunction<DataType, String, String>> LABEL_MAPPER = ScopedValue.newInstance();
+
     /** Each converts implicitly to the later ones, and by assignment to the earlier ones. */
     private static final List<TypeKind> NUMBER_KINDS = List.of(
             TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE);
@@ -172,6 +177,11 @@ public final class Coercions {
                 : new Cast(operand, type, context == Context.EXPLICIT && type.precision() != DataType.UNSPECIFIED);
     }
 
+    /** Runs {@code action}, in which {@code mapper} gives the text that an untyped literal of an enum, or of its array, stands for. */
+    public static <T> T runWithLabelMapper(BiFunction<DataType, String, String> mapper, Supplier<T> action) {
+        return ScopedValue.where(LABEL_MAPPER, mapper).call(action::get);
+    }
+
     /** Parses an untyped literal now, unless its value depends on the session. */
     private static Expression assignType(Expression expression, DataType type) {
         if (!(expression instanceof Literal constant && constant.isNull())) {
@@ -189,6 +199,9 @@ public final class Coercions {
         TypeKind kind = type.getScalarKind();
         if (kind.isOidAlias() || (type.kind().getCategory() == 'D' && Casts.isRelativeTime(text))) {
             return literal;
+        }
+        if (type.details() instanceof EnumType && LABEL_MAPPER.isBound()) {
+            return Literals.parseText(type, LABEL_MAPPER.get().apply(type, text), ZoneOffset.UTC);
         }
         Literal value = Literals.parseText(type, text, ZoneOffset.UTC);
         boolean usesSessionZone =

@@ -3,9 +3,11 @@ package io.livemirror.sql.binder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.RenamedLabel;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.ConstantFolder;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One expansion of a view, in which its names and constants mean what its {@link ViewBinding} has recorded. */
@@ -183,8 +186,10 @@ public final class ViewExpansion {
     }
 
     private BoundQuery bindText() {
-        return new QueryBinder(context)
-                .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY);
+        return Coercions.runWithLabelMapper(
+                this::restoreLabel,
+                () -> new QueryBinder(context)
+                        .bindQuery(SqlParser.parseSelect(view.queryText()).query(), Scope.EMPTY));
     }
 
     /** Returns the overloads that an integer's width can select. For example, {@code sum(x) / 2} truncates unless x is a bigint. */
@@ -242,6 +247,32 @@ public final class ViewExpansion {
                             cast, new CreationContext(ZoneId.of(binding.timeZoneId()), binding.createdMicros()))
                     : node;
         });
+    }
+
+    /** Returns the current label of the enum constant {@code text}. */
+    private String restoreLabel(DataType constantType, String text) {
+        if (view.binding() == null || !(constantType.details() instanceof EnumType type)) {
+            return text;
+        }
+        boolean isArray = constantType.kind() == TypeKind.ARRAY;
+        for (RenamedLabel rename : view.binding().renamedLabels()) {
+            boolean isElement = isArray
+                    && Pattern.compile(
+                                    "[{,\"\\s]" + Pattern.quote(rename.label().replace("\\", "")) + "[},\"\\s]")
+                            .matcher(text.replace("\\", ""))
+                            .find();
+            if (rename.matchesConstant(RenamedLabel.formatTypeName(type), isElement ? rename.label() : text)) {
+                if (isArray || rename.currentLabel() == null) {
+                    throw createOutdatedError("the value \"%s\" of enum %s has a new label%s"
+                            .formatted(
+                                    rename.label(),
+                                    type.sqlName(),
+                                    isArray ? "" : " on only some shards; or retry when all have migrated"));
+                }
+                return rename.currentLabel();
+            }
+        }
+        return text;
     }
 
     /** Returns the names in the regclass constants of {@code query}. */

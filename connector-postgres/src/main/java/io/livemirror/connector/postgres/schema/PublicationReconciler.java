@@ -130,7 +130,7 @@ public final class PublicationReconciler {
         for (PublishedTable table : tables) {
             int previousId = getPreviousTableId(table);
             int tableId = tableIdsByOid.getOrDefault(table.oid(), previousId);
-            if (isRenamed(table) && tableId != previousId) {
+            if (isRenamed(table) && tableId != previousId && !wasUnmirrorable(table)) {
                 GrantRevoker.restrictTable(editor, base, previousId, tableId);
             }
         }
@@ -157,6 +157,12 @@ public final class PublicationReconciler {
     private boolean isRenamed(PublishedTable table) {
         TableMapping previous = mappingsByOid.get(table.oid());
         return previous != null && !previous.source().formatName().equals(table.formatName());
+    }
+
+    /** No role can have a grant on such a table, as on a copy without a key. It counts as a new table. */
+    private boolean wasUnmirrorable(PublishedTable table) {
+        TableMapping previous = mappingsByOid.get(table.oid());
+        return previous != null && previous.tableId() == 0 && previous.problem() != null;
     }
 
     private int getPreviousTableId(PublishedTable table) {

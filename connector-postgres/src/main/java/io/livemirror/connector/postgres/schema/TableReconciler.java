@@ -172,6 +172,9 @@ final class TableReconciler {
                 || !fills.isEmpty()
                 || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));
         matcher.getLineage().updateViews(catalog, tableId, input.sourceId(), input.copyFinder());
+        if (previous != null) {
+            LabelLineage.updateViews(catalog, input.sourceId(), previous.source(), table);
+        }
         TableMapping mapping = new TableMapping(
                 table,
                 tableId,
