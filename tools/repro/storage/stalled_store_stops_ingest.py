@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """While S3 gives no answer, ingest stops once the write buffers are full, long before log_budget is used (P77).
 
+The stall reaches the leader one checkpoint later than the follower, which may then be adopting a file. The failure is a race.
 --control makes the requests fail instead. Write buffers then spill to the local disk.
 """
 
 import sys
+import time
 
 from store_fault_history import CREATE_ITEM, PartialUpdateSource, RandomFaultHandler
 from cluster import get_micros, run_main
@@ -25,17 +27,22 @@ def main() -> tuple[bool, str]:
         source.padding_bytes = PADDING_BYTES
         source.insert_rows(ROW_COUNT, ROW_COUNT)
         cluster.wait_until_ready(1, 2, 3)
-        for proxy in cluster.s3_proxies.values():
-            proxy.fault = 1, ["unavailable" if "--control" in sys.argv else "stalled"]
+        fault = 1, ["unavailable" if "--control" in sys.argv else "stalled"]
+        leader_id = int(cluster.get_source_column(1, "shard", "leader_node_id"))
+        for node_id in {1, 2, 3} - {leader_id}:
+            cluster.s3_proxies[node_id].fault = fault
+        source.insert_rows(ROW_COUNT, ROW_COUNT)
+        time.sleep(12)
+        cluster.s3_proxies[leader_id].fault = fault
         start_micros = get_micros()
 
         def send_transactions() -> None:
-            for index in range(1, TRANSACTION_COUNT):
+            for index in range(2, TRANSACTION_COUNT):
                 source.ingest.send(source.generate_transaction(range(index * ROW_COUNT, (index + 1) * ROW_COUNT)))
         start_thread(send_transactions)
         while (saved_sequence := source.ingest.saved_sequence) < TRANSACTION_COUNT:
-            if not poll_until(lambda: source.ingest.saved_sequence > saved_sequence, 45):
-                return False, (f"nothing was saved for 45 s after {saved_sequence * ROW_COUNT * PADDING_BYTES >> 20} MiB, "
+            if not poll_until(lambda: source.ingest.saved_sequence > saved_sequence, 25):
+                return False, (f"nothing was saved for 25 s after {saved_sequence * ROW_COUNT * PADDING_BYTES >> 20} MiB, "
                                f"with a log_budget of 2048 MiB: {cluster.describe_sources(1)}")
         return True, f"{TRANSACTION_COUNT} transactions were saved in {(get_micros() - start_micros) // 1_000_000} s"
 
