@@ -13,6 +13,10 @@ The second case has no fix for a pushed source. Take one whose clock is right an
 changes wait 3 s before they reach the sender. Both give the cluster the same bytes at the same moments, and only the second is stale. Refusing it
 means refusing the first.
 
+`tools/repro/log/fast_source_clock_hides_delay.py` shows the second source. The cluster receives one current transaction, nothing for 8 s, and then
+transactions with the current time: exactly what a correct source sends after a pause. Remembering for longer that a clock was once seen ahead
+does not tell them apart either, because a clock that is corrected during the pause gives the same stream, and would then be refused for good.
+
 **Rejected.** A round trip measures only the delay after the sender. A PostgreSQL source is [asked for its clock](c18-fast-server-clock.md).
 
 **Test.** `HeldSnapshotTest.asOfTimestampFailsAfterAChangeOfWhatItReads`, with the settings that a split uses, and `DefinitionChangeTest` through Trino.
