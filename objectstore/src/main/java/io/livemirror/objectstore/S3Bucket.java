@@ -1,6 +1,7 @@
 package io.livemirror.objectstore;
 
 import io.livemirror.core.io.DiskFile;
+import io.livemirror.core.io.IoClass;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,6 +45,7 @@ final class S3Bucket implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 4;
     private static final int MAX_CONNECTION_COUNT = 64;
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
     private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -53,6 +55,7 @@ final class S3Bucket implements AutoCloseable {
     private final S3Client client;
 
     private final Duration socketTimeout;
+    private final StallWatchdog watchdog = new StallWatchdog(STALL_TIMEOUT, this::sendProbe);
 
     S3Bucket(S3Settings settings) {
         this(settings, SOCKET_TIMEOUT);
@@ -91,10 +94,10 @@ final class S3Bucket implements AutoCloseable {
 
     void put(String key, MemorySegment content) throws IOException {
         if (content.byteSize() > PART_BYTES) {
-            call(key, () -> putParts(keyPrefix + key, content));
+            callUpload(key, () -> putParts(keyPrefix + key, content));
             return;
         }
-        call(
+        callUpload(
                 key,
                 () -> client.putObject(
                         request -> request.bucket(settings.bucket())
@@ -141,7 +144,7 @@ final class S3Bucket implements AutoCloseable {
 
     boolean putIfAbsent(String key, MemorySegment content) throws IOException {
         try {
-            call(
+            callUpload(
                     key,
                     () -> client.putObject(
                             request -> request.bucket(settings.bucket())
@@ -275,9 +278,31 @@ final class S3Bucket implements AutoCloseable {
         client.close();
     }
 
+    /** A background job holds its write buffers until it ends. Once it has failed, they move to the local disk, and it is retried. */
+    private <T> void callUpload(String key, Supplier<T> request) throws IOException {
+        var _ = IoClass.getCurrent() == IoClass.MAINTENANCE
+                ? watchdog.callRequest(() -> call(key, request))
+                : call(key, request);
+    }
+
+    /** The probe gets no second attempt after a timeout, so its latency is never that of a past outage. */
+    private boolean sendProbe() {
+        try {
+            client.listObjectsV2(request -> request.bucket(settings.bucket())
+                    .prefix(keyPrefix + "probes/")
+                    .maxKeys(1)
+                    .overrideConfiguration(configuration -> configuration.apiCallTimeout(socketTimeout)));
+            return true;
+        } catch (SdkException | IllegalStateException _) {
+            return false;
+        }
+    }
+
     private <T> T call(String key, Supplier<T> request) throws IOException {
         try {
-            return request.get();
+            T response = request.get();
+            watchdog.recordResponse();
+            return response;
         } catch (NoSuchKeyException e) {
             throw new NoSuchFileException(key, null, e.getMessage());
         } catch (SdkException e) {

@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.IoScheduler;
 import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.NodeContext;
 import io.livemirror.execution.executor.QueryRuntime;
@@ -29,8 +30,13 @@ final class FragmentWorker {
     private static final int IDLE_TICKS = 30 * QueryService.TICKS_PER_SECOND;
     private static final int BLOCKED_TICKS = QueryService.TICKS_PER_SECOND;
 
+    /** If every replica stalls, a query alternates between them for about as long as a download takes to fail. */
+    private static final int STALLED_DOWNLOAD_TICKS = 3 * QueryService.TICKS_PER_SECOND;
+
     private final QueryNode node;
     private final DiskProbe diskProbe;
+    private long downloadProgressCount = -1;
+    private int stalledDownloadTickCount;
 
     private final Map<FragmentKey, WorkerFragment> fragments = new ConcurrentHashMap<>();
 
@@ -108,6 +114,7 @@ final class FragmentWorker {
                 .filter(WorkerFragment::sampleIsScanning)
                 .count());
         failFragmentsOnStalledDisk();
+        failFragmentsOnStalledDownloads();
         for (WorkerFragment fragment : fragments.values()) {
             if (fragment.idleTickCount.incrementAndGet() <= IDLE_TICKS) {
                 continue;
@@ -126,14 +133,30 @@ final class FragmentWorker {
     private void failFragmentsOnStalledDisk() {
         List<WorkerFragment> blockedFragments =
                 fragments.values().stream().filter(WorkerFragment::isBlocked).toList();
-        if (!diskProbe.onTick(!blockedFragments.isEmpty()) || blockedFragments.isEmpty()) {
-            return;
+        if (diskProbe.onTick(!blockedFragments.isEmpty())) {
+            moveFragments(blockedFragments, "disk");
         }
-        WatermarkView view = node.watermarks().getView();
+    }
+
+    private void failFragmentsOnStalledDownloads() {
+        long progressCount = IoScheduler.DOWNLOADS.getProgressCount();
+        stalledDownloadTickCount =
+                progressCount >= 0 && progressCount == downloadProgressCount ? stalledDownloadTickCount + 1 : 0;
+        downloadProgressCount = progressCount;
+        if (stalledDownloadTickCount >= STALLED_DOWNLOAD_TICKS) {
+            moveFragments(
+                    fragments.values().stream()
+                            .filter(fragment -> fragment.blockedTickCount >= STALLED_DOWNLOAD_TICKS)
+                            .toList(),
+                    "object store");
+        }
+    }
+
+    private void moveFragments(List<WorkerFragment> blockedFragments, String deviceName) {
         for (WorkerFragment fragment : blockedFragments) {
-            if (hasOtherReplicas(fragment.assignment, view)) {
-                fragment.reportFailure(FragmentFailure.createUnavailable(node.getId(), "has a stalled disk"));
-                fragment.cancel("its disk has stalled");
+            if (hasOtherReplicas(fragment.assignment, node.watermarks().getView())) {
+                fragment.reportFailure(FragmentFailure.createUnavailable(node.getId(), "has a stalled " + deviceName));
+                fragment.cancel("its " + deviceName + " has stalled");
             }
         }
     }

@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.IoScheduler;
 import io.livemirror.execution.plan.PlanNode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -36,6 +37,23 @@ final class StalledDiskTest extends QueryTestBase {
         } finally {
             stallEnd.complete(true);
             new RandomAccessFile(pipe.toFile(), "rw").close();
+        }
+    }
+
+    @Test
+    void fragmentMovesWhileItsDownloadIsStalled() throws InterruptedException {
+        cluster.insertRows(1000, 10, 0);
+        CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+        cluster.interceptScans(2, 2, rowGroups -> {
+            IoScheduler.DOWNLOADS.runRequest(1, stallEnd::join);
+            return rowGroups;
+        });
+        cluster.network.sentMessages.clear();
+        try (QueryResult result = startQuery(ALL_ROWS)) {
+            waitUntil(() -> countMessages(MessageType.FAILURE) > 0);
+            assertIdRange(result, 30);
+        } finally {
+            stallEnd.complete(true);
         }
     }
 

@@ -16,6 +16,7 @@ public final class IoQueue {
     private final long minRequestBytes;
     private final Map<IoClass, ClassQueue> queues = new EnumMap<>(IoClass.class);
     private long bytesInFlight;
+    private long finishedCount;
     /** The bytes per unit of weight that the class of the last started request had received. */
     private long virtualTime;
 
@@ -60,6 +61,11 @@ public final class IoQueue {
         return queues.values().stream().mapToInt(queue -> queue.requests.size()).sum();
     }
 
+    /** Returns a number that changes when a request ends, or -1 if none is in flight. */
+    public synchronized long getProgressCount() {
+        return bytesInFlight == 0 ? -1 : finishedCount;
+    }
+
     private synchronized void addRequest(ClassQueue queue, Request request) {
         // A class saves no credit while it is idle.
         queue.virtualTime = Math.max(queue.virtualTime, virtualTime);
@@ -69,6 +75,7 @@ public final class IoQueue {
 
     private synchronized void finishRequest(Request request) {
         bytesInFlight -= request.byteCount;
+        finishedCount++;
         startRequests();
     }
 
