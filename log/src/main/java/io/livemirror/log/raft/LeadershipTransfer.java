@@ -24,6 +24,13 @@ final class LeadershipTransfer {
     /** More than that for not serving, because nothing is saved unless the leader delegates the log to the writer. */
     private static final int MISSES_WRITER_PENALTY = 200;
 
+    /** Replaces that for not serving while the log needs a checkpoint. A serving member then leads even without the writer, unless its checkpoints fail. */
+    private static final int BLOCKS_CHECKPOINT_PENALTY = 230;
+    /** It takes over above the first retention, and leads until it is below the second, at which a checkpoint is due. */
+    private static final double CHECKPOINT_TRANSFER_RETENTION = 0.4;
+
+    private static final double CHECKPOINT_DUE_RETENTION = 0.3;
+
     private static final int LEAVING_PENALTY = 1_000;
     private static final int AVOIDS_LEADERSHIP_PENALTY = 10_000;
 
@@ -134,12 +141,20 @@ final class LeadershipTransfer {
                         .anyMatch(follower -> follower.responsive && follower.hasFlag(MemberFlags.HEARS_WRITER));
     }
 
+    private int computeNotServingPenalty(int flags) {
+        if (MemberFlags.contains(flags, MemberFlags.DAMAGED)) {
+            return DAMAGED_PENALTY;
+        }
+        boolean isLeaderServing = MemberFlags.contains(group.computeFlags(), MemberFlags.SERVING);
+        return group.computeRetention() > (isLeaderServing ? CHECKPOINT_DUE_RETENTION : CHECKPOINT_TRANSFER_RETENTION)
+                ? BLOCKS_CHECKPOINT_PENALTY
+                : NOT_SERVING_PENALTY;
+    }
+
     private int computePenalty(int nodeId, int flags) {
         TargetMembership target = group.getTarget();
         int rank = target.servingIds().indexOf(nodeId);
-        int notServingPenalty =
-                MemberFlags.contains(flags, MemberFlags.DAMAGED) ? DAMAGED_PENALTY : NOT_SERVING_PENALTY;
-        return (rank >= 0 && MemberFlags.contains(flags, MemberFlags.SERVING) ? rank : notServingPenalty)
+        return (rank >= 0 && MemberFlags.contains(flags, MemberFlags.SERVING) ? rank : computeNotServingPenalty(flags))
                 + (MemberFlags.contains(flags, MemberFlags.LOG_FULL) ? LOG_FULL_PENALTY : 0)
                 + (MemberFlags.contains(flags, MemberFlags.CHECKPOINTS_FAIL) ? CHECKPOINTS_FAIL_PENALTY : 0)
                 + (MemberFlags.contains(flags, MemberFlags.CONNECTOR_CUT_OFF) ? CONNECTOR_CUT_OFF_PENALTY : 0)

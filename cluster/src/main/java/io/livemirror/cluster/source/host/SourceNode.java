@@ -69,6 +69,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private final ReplicatedLog log;
     private final ReplayEnvironment replayEnvironment;
     private final StoreProbe storeProbe;
+    private final long horizonGraceMicros;
     private final WatermarkExchange exchange;
     private final ClusterPins pins;
     private final IngestEnvironment ingestEnvironment;
@@ -118,6 +119,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 options.checkpointInterval(),
                 new LargeBatchMemory(HeapShare.INGEST.getBytes() / 2),
                 new SharedWindow(options.log().totalWindowBytes()));
+        horizonGraceMicros = TimeUnit.MICROSECONDS.convert(options.horizonGrace());
         storeProbe = new StoreProbe(replayEnvironment);
         pins = new ClusterPins(transport, clock, catalog.nodes().keySet(), this, storage, restoreExecutor);
         exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace(), pins);
@@ -313,6 +315,10 @@ public final class SourceNode implements IngestService, ServingStores {
     /** Returns for how long backups have held the horizon without interruption, or 0. */
     long getHoldDurationMicros() {
         return clock.getMicros() < horizonReleaseMicros ? clock.getMicros() - holdStartMicros : 0;
+    }
+
+    long getHorizonGraceMicros() {
+        return horizonGraceMicros;
     }
 
     long getHorizonMicros() {

@@ -47,6 +47,8 @@ final class SourceReplica {
 
     /** A leader that cannot write a checkpoint stops its sender at this share of the log, and leaves the rest to other sources. */
     private static final double MAX_LOG_SHARE_WITHOUT_CHECKPOINT = 0.1;
+    /** A leader that does not serve hands over before this retention, if any member serves. */
+    private static final double MAX_RETENTION_WITHOUT_SESSION = 0.5;
 
     /** A leader keeps its role through a backlog that lasts less than this, as after a large transaction. */
     private static final long LEADER_BACKLOG_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(10);
@@ -58,6 +60,7 @@ final class SourceReplica {
     private final IngestCoordinator ingest;
     private final ReplicaRecovery recovery;
     private final CheckpointFailures checkpointFailures;
+    private final HorizonGrace horizonGrace;
     private final StallMonitor stalls;
     private SourceDefinition definition;
 
@@ -79,6 +82,7 @@ final class SourceReplica {
         tail = new LogTail(group, node.getNodeId(), node.getExchange()::getHorizonMicros);
         ingest = new IngestCoordinator(group, tail, node.getIngestEnvironment());
         recovery = new ReplicaRecovery(node, group, committed);
+        horizonGrace = new HorizonGrace(node);
         checkpointFailures = new CheckpointFailures(group, node.getReplayEnvironment(), node.getStoreProbe());
         stalls = new StallMonitor(group, node.getClock());
         group.setListener(this::advanceReplica);
@@ -216,7 +220,7 @@ final class SourceReplica {
     private long computeHorizon(@Nullable SourceStore store) {
         return store == null
                 ? SourceStore.NO_TIMESTAMP
-                : node.getPins().limitHorizon(definition.id(), store, node.getHorizonMicros());
+                : node.getPins().limitHorizon(definition.id(), store, horizonGrace.computeHorizon(definition, store));
     }
 
     private ApplicationState computeApplicationState() {
@@ -237,6 +241,7 @@ final class SourceReplica {
 
     private boolean cannotWriteCheckpoint() {
         return replayError != null
+                || (session == null && group.isLeader() && group.computeRetention() > MAX_RETENTION_WITHOUT_SESSION)
                 || (session != null && session.findStore() == null)
                 || (session != null
                         && session.hasUnreadableTable()

@@ -2,8 +2,10 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.source.host.SourceNode;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.storage.SourceStore;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,18 +36,26 @@ class FullSpillDiskTest {
     @Test
     void followerRestoresTheCheckpointThatItCannotReach() {
         try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
-            SimulatedSender sender = cluster.addSender();
-            cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
-            cluster.waitUntil("the cluster settles", cluster::isSettled);
             restartWithoutRoom(cluster.getNode(2));
+            SimulatedSender sender = cluster.addSender();
+            // No file is uploaded before the outage, in which a read of it would end the replay.
+            sender.generates = false;
+            cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
             cluster.waitUntil("the follower serves", cluster::isSettled);
             cluster.objectStore.failureProbability = 1;
+            // Otherwise the replaced row versions can free as much memory as the new ones take.
+            SourceNode follower = cluster.getNode(2).process.sourceNode;
+            follower.holdHorizon(Duration.ofHours(1));
+            sender.generates = true;
             cluster.scheduler.runFor(10 * Scheduler.SECOND);
             cluster.waitUntil(
                     "the follower has had no memory for 5 s",
                     () -> findWatermark(cluster.getNode(2), sender) < sender.savedWatermarkMicros - 5_000_000);
 
             cluster.objectStore.failureProbability = 0;
+            follower.holdHorizon(Duration.ZERO);
+            // More rows could exhaust the memory again, and start another restore just before the check.
+            sender.generates = false;
 
             long watermarkMicros = sender.savedWatermarkMicros;
             assertThat(findWatermark(cluster.getNode(2), sender)).isLessThan(watermarkMicros);

@@ -2,7 +2,10 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.SourceStatus;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,42 @@ class StalledSourceTest {
 
         sender.client.blockedNodeIds.clear();
         cluster.checkConvergence();
+    }
+
+    @Test
+    void senderThatCannotReachTheOnlyServingReplicaKeepsSaving() {
+        keepOnlyLeaderServing();
+        sender.client.blockedNodeIds.add(leader.id);
+
+        for (int count = 0; count < 15; count++) {
+            long sequence = sender.history.getLastSequence();
+            scheduler.runFor(10 * Scheduler.SECOND);
+            assertThat(sender.savedSequence).isGreaterThan(sequence);
+        }
+        sender.client.blockedNodeIds.clear();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void sourceWhoseOnlyServingReplicaIsDownLeavesRoomInTheLog() {
+        keepOnlyLeaderServing();
+        SimulatedSender other = cluster.addSender();
+        cluster.waitUntil("the other source has a leader", cluster::isSettled);
+        leader.kill();
+        scheduler.runFor(150 * Scheduler.SECOND);
+
+        assertThat(other.isSaving()).isTrue();
+        leader.start();
+        cluster.checkConvergence();
+    }
+
+    private void keepOnlyLeaderServing() {
+        cluster.updateCatalog(editor -> {
+            SourceDefinition source = editor.getCatalog().sources().get(sender.sourceId);
+            Placement placement = source.placement();
+            editor.putSource(source.withPlacement(
+                    new Placement(placement.initialNodeIds(), placement.logNodeIds(), List.of(leader.id), leader.id)));
+        });
     }
 
     @Test
