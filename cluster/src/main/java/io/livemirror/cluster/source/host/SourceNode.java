@@ -212,7 +212,7 @@ public final class SourceNode implements IngestService, ServingStores {
     public long runCycle() {
         long logDelayNanos = log.runCycle();
         logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
-        long[] pinnedTimestamps = pins.findDurableTimestamps();
+        long[] pinnedTimestamps = pins.findRetainedTimestamps();
         if (pinnedTimestamps != null) {
             objects.setPinnedTimestamps(pinnedTimestamps);
         }

@@ -53,7 +53,12 @@ class PartitionedLeaseTest {
 
         cluster.getNode(FOLLOWER_ID).kill();
         cluster.network.heal();
-        sendTransactions(100);
+        // With all replicas answering, the leader deletes the checkpoints that no known lease needs.
+        isolateNodes(List.of(GATEWAY_ID));
+        cluster.getNode(FOLLOWER_ID).start();
+        sendTransactions(200);
+        cluster.network.heal();
+        sendTransactions(50);
         cluster.waitUntil("the leader restores the snapshot", () -> {
             PinResult result = getPins(LEADER_ID).pinSource(sourceId, lease.timestampMicros());
             assertThat(result).isNotEqualTo(PinResult.Refusal.DISCARDED);
