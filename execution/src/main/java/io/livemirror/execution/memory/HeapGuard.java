@@ -2,6 +2,7 @@ package io.livemirror.execution.memory;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -27,10 +28,14 @@ public final class HeapGuard {
     public static final HeapGuard SYSTEM = new HeapGuard(
             Runtime.getRuntime().maxMemory(),
             () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory(),
+            HeapGuard::readSurvivorBytes,
             System::gc);
 
     private final long heapBytes;
     private final LongSupplier usedBytesReader;
+    /** An upper bound of what has survived the last full collection. */
+    private final LongSupplier survivorBytesReader;
+
     private final Runnable fullCollection;
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final AtomicLong lowestUsedBytes = new AtomicLong();
@@ -39,9 +44,23 @@ public final class HeapGuard {
     private long liveBytes;
 
     HeapGuard(long heapBytes, LongSupplier usedBytesReader, Runnable fullCollection) {
+        this(heapBytes, usedBytesReader, usedBytesReader, fullCollection);
+    }
+
+    HeapGuard(long heapBytes, LongSupplier usedBytesReader, LongSupplier survivorBytesReader, Runnable fullCollection) {
+        this.survivorBytesReader = survivorBytesReader;
         this.heapBytes = heapBytes;
         this.usedBytesReader = usedBytesReader;
         this.fullCollection = fullCollection;
+    }
+
+    /** ZGC's full collection moves every survivor to the old generation, while replay fills the young one with new garbage. */
+    private static long readSurvivorBytes() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().equals("ZGC Old Generation"))
+                .mapToLong(pool -> pool.getUsage().getUsed())
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Waits until the heap has room for {@code byteCount} besides replay's part, or fails with SQLSTATE 53200. */
@@ -80,7 +99,8 @@ public final class HeapGuard {
             // Other threads resume as soon as there is room, and can fill it with garbage before this one runs again.
             lowestUsedBytes.set(Long.MAX_VALUE);
             fullCollection.run();
-            liveBytes = Math.min(lowestUsedBytes.get(), usedBytesReader.getAsLong());
+            liveBytes = Math.min(
+                    lowestUsedBytes.get(), Math.min(usedBytesReader.getAsLong(), survivorBytesReader.getAsLong()));
             collectionEndNanos = System.nanoTime();
         }
         if (liveBytes + byteCount > MAX_LIVE_FRACTION * heapBytes) {

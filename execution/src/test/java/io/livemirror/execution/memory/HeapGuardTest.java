@@ -30,6 +30,13 @@ class HeapGuardTest {
     }
 
     @Test
+    void continuesIfReplayFillsTheHeapDuringTheCollection() {
+        HeapGuard guard = new HeapGuard(1000, usedBytes::get, () -> 500, () -> {});
+        assertThatCode(() -> guard.waitForFreeHeap(100)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> guard.waitForFreeHeap(400)).hasMessageContaining("reserved for replay");
+    }
+
+    @Test
     void failsIfTheHeapStaysFull() {
         assertThatThrownBy(() -> new HeapGuard(1000, usedBytes::get, () -> {}).waitForFreeHeap(0))
                 .hasMessageContaining("reserved for replay");

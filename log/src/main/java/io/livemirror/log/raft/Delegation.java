@@ -30,6 +30,9 @@ final class Delegation {
     /** A member lags if it takes this many heartbeat intervals to store what all its peers have stored. */
     private static final int LAG_TICK_COUNT = 10;
 
+    /** A member with a nearly full heap can be silent for this long, when its vote on memory matters most. */
+    private static final long ALLOCATION_STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     final long term;
 
     private final RaftGroup group;
@@ -268,7 +271,9 @@ final class Delegation {
         for (Peer peer : peers) {
             boolean isVoter = peer.hasFlag(MemberFlags.CHECKS_MEMORY) || (includesUnknown && peer.lastIndex == 0);
             boolean hasReserved = peer.hasFlag(MemberFlags.RESERVED_NEXT_ENTRY) && peer.lastIndex == log.getLastIndex();
-            isAwaiting |= peer.responsive && isVoter && !hasReserved;
+            boolean mayBeStalled = peer.hasFlag(MemberFlags.MEMORY_MOSTLY_USED)
+                    && node.getNowNanos() - peer.contactNanos < ALLOCATION_STALL_NANOS;
+            isAwaiting |= (peer.responsive || mayBeStalled) && isVoter && !hasReserved;
         }
         return isAwaiting && !hasPeerAhead();
     }

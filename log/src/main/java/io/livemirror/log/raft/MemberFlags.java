@@ -43,11 +43,12 @@ final class MemberFlags {
     /** The writer has given it and the leader different entries. */
     static final int DIVERGED = 1 << 15;
 
-    /** See {@link MemoryVotes} for this flag and the next two. */
+    /** See {@link MemoryVotes} for this flag and the next three. */
     static final int CHECKS_MEMORY = 1 << 16;
 
     static final int RESERVED_NEXT_ENTRY = 1 << 17;
     static final int LACKS_MEMORY = 1 << 18;
+    static final int MEMORY_MOSTLY_USED = 1 << 19;
 
     private MemberFlags() {}
 

@@ -16,8 +16,10 @@ public final class MemoryVotes {
      * @param checksMemory whether the others should wait for its reservations
      * @param newReservedIndex the last entry that it has reserved memory for
      */
-    public void setOwnVote(boolean checksMemory, boolean lacksMemory, long newReservedIndex) {
-        flags = (checksMemory ? MemberFlags.CHECKS_MEMORY : 0) | (lacksMemory ? MemberFlags.LACKS_MEMORY : 0);
+    public void setOwnVote(boolean checksMemory, boolean isMostlyUsed, boolean lacksMemory, long newReservedIndex) {
+        flags = (checksMemory ? MemberFlags.CHECKS_MEMORY : 0)
+                | (isMostlyUsed ? MemberFlags.MEMORY_MOSTLY_USED : 0)
+                | (lacksMemory ? MemberFlags.LACKS_MEMORY : 0);
         reservedIndex = newReservedIndex;
     }
 
@@ -39,11 +41,19 @@ public final class MemoryVotes {
     }
 
     public boolean hasPeerWithoutMemory() {
-        Delegation delegation = group.findDelegation();
-        return delegation != null && delegation.countPeersWithFlag(MemberFlags.LACKS_MEMORY) > 0;
+        return hasPeerWithFlag(MemberFlags.LACKS_MEMORY);
     }
 
-    /** Returns whether a responsive peer has yet to reserve the next entry. One without a notice counts if {@code includesUnknown}. */
+    public boolean hasMostlyUsedPeer() {
+        return hasPeerWithFlag(MemberFlags.MEMORY_MOSTLY_USED);
+    }
+
+    private boolean hasPeerWithFlag(int flag) {
+        Delegation delegation = group.findDelegation();
+        return delegation != null && delegation.countPeersWithFlag(flag) > 0;
+    }
+
+    /** Returns whether a peer has yet to reserve the next entry. One without a notice counts if {@code includesUnknown}. */
     public boolean awaitsReservation(boolean includesUnknown) {
         Delegation delegation = group.findDelegation();
         return delegation != null && delegation.awaitsReservation(includesUnknown);

@@ -26,7 +26,7 @@ public final class MetadataBudget {
 
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
-    private long reservedBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
 
     public MetadataBudget(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -52,13 +52,17 @@ public final class MetadataBudget {
     synchronized boolean tryReserve(long byteCount, boolean isAheadOfHorizon) {
         long marginBytes =
                 limitBytes / RESERVATION_MARGIN_DIVISOR + (isAheadOfHorizon ? limitBytes / HORIZON_MARGIN_DIVISOR : 0);
-        boolean fits = usedBytes.get() + reservedBytes + byteCount <= limitBytes - marginBytes;
-        reservedBytes += fits ? byteCount : 0;
+        boolean fits = usedBytes.get() + reservedBytes.get() + byteCount <= limitBytes - marginBytes;
+        reservedBytes.addAndGet(fits ? byteCount : 0);
         return fits;
     }
 
-    synchronized void releaseReservation(long byteCount) {
-        reservedBytes -= byteCount;
+    boolean isMostlyUsed() {
+        return usedBytes.get() + reservedBytes.get() > limitBytes / 2;
+    }
+
+    void releaseReservation(long byteCount) {
+        reservedBytes.addAndGet(-byteCount);
     }
 
     /** Throws SQLSTATE 53200 unless a restore may open another file. */

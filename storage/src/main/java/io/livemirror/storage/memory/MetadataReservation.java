@@ -49,6 +49,10 @@ public final class MetadataReservation implements AutoCloseable {
         return true;
     }
 
+    public boolean isBudgetMostlyUsed() {
+        return budget.isMostlyUsed();
+    }
+
     /** Releases the batches up to {@code appliedIndex}, whose memory their tables now count. */
     public synchronized void releaseThrough(long appliedIndex) {
         while (!entries.isEmpty() && entries.element().logIndex <= appliedIndex) {

@@ -17,6 +17,8 @@ public final class MemoryAdmission {
     private static final int MAX_UNCONFIRMED_TABLE_COUNT = 32;
     /** The sender may not reach a peer. After this long, the rest of the epoch does not wait for reservations. */
     private static final long PEER_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(5);
+    /** The same while a peer has used half of its budget, because a full heap slows its validation. */
+    private static final long BUSY_PEER_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(30);
     /** For this long after its start, a member waits for the replicas. Restores may wait for the object store. */
     private static final long RESTORE_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(60);
     /** For this long after a refusal, every batch waits for the peers. A new epoch resets their flags. */
@@ -128,7 +130,11 @@ public final class MemoryAdmission {
     }
 
     private void publishVote() {
-        votes.setOwnVote(checksMemory, refusedBatch != null, reservedIndex);
+        votes.setOwnVote(
+                checksMemory,
+                reservation != null && reservation.isBudgetMostlyUsed(),
+                refusedBatch != null,
+                reservedIndex);
     }
 
     private boolean needsVotes(ValidBatch batch) {
@@ -155,14 +161,15 @@ public final class MemoryAdmission {
         return environment.clock().getMicros() < shortageEndMicros;
     }
 
-    /** Returns whether the next entry has waited for {@link #PEER_TIMEOUT_MICROS}. */
+    /** Returns whether the next entry has waited too long for the peers. */
     private boolean checkTimeout() {
         long nowMicros = environment.clock().getMicros();
         if (waitingIndex != group.getLog().getLastIndex() + 1) {
             waitingIndex = group.getLog().getLastIndex() + 1;
             waitStartMicros = nowMicros;
         }
-        hasTimedOut |= nowMicros - waitStartMicros >= PEER_TIMEOUT_MICROS;
+        hasTimedOut |= nowMicros - waitStartMicros
+                >= (votes.hasMostlyUsedPeer() ? BUSY_PEER_TIMEOUT_MICROS : PEER_TIMEOUT_MICROS);
         return hasTimedOut;
     }
 
