@@ -11,7 +11,11 @@ An update that moves a key across the bound becomes a delete or an insert. The s
 
 Page ranges cannot be resumed, because a change does not tell its page. Hash ranges need a full scan each.
 
-**Open.** A table whose key is opaque, `citext` or an array, or is unique only within each partition or child, still restarts.
+`KeyOrder` names the operators of each type's default operator class, since the connector's search path would compare `citext` as text. A row comparison takes them from one
+schema, so a key such as `(integer, citext)` is read as several index ranges. If keys repeat in children or partitions, a chunk includes all rows of its last key.
+
+**Open.** A load still restarts if its connection cannot safely parse the key's text: a `regclass` or similar type, a nested domain whose `CHECK` another role controls, or a type without `USAGE` on its schema
+or without `>`. Ordering by the text would need a full scan per chunk.
 
 **Test.** `InterruptedLoadTest` ends the load's connections, or the stream, after each quarter of the table, under writes.
 

@@ -7,8 +7,8 @@ Independent tests of the PostgreSQL connector got `public.control` for `control`
 
 **Fix.** Values are printed under the search path `public`. Setting that for whole sessions would let any role's operator in `public` run with the
 mirror's privileges, so a query sets it during its execution, after its names are resolved (`ObjectNames`). After a drop or a rename, the source checks whether a
-current row names the object. If none does, only the snapshots before that check are refused. Names inside composite types, and those of operators and collations, are now tracked too.
+current row names the object. If none does, only the snapshots before that check are refused. Names inside composite types, and those of operators, collations and text search dictionaries, are now tracked too.
 
-**Tests.** `ShardDifferenceTest.objectNamesHaveTheSourcesText` and `droppedObjectThatNoValueNamesNeedsNoLoad`.
+**Tests.** `ShardDifferenceTest.objectNamesHaveTheSourcesText` and `droppedObjectThatNoValueNamesNeedsNoLoad`, and `DdlPositionTest.renamedDictionaryHasItsNewName`.
 
 **Cost.** Such a table reloads once after the upgrade. The stream waits up to 2 s for the check; a slower one reloads, as does a name in a key or in a composite value.

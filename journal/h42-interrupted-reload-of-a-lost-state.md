@@ -2,8 +2,8 @@
 
 `SourceLifeCycleTest.damagedStateIsRepairedOrReplacedByAReload` failed once on an overloaded machine, with a change of leader after the statement. It has no script.
 
-**Cause**, by reading. Without a state, only the absence of the new slot showed that a reload was due. A session that ended after creating that slot removed the evidence.
+**Cause.** Without a state, only the absence of the new slot showed that a reload was due. A session that ended after creating that slot removed the evidence.
 
 **Fix.** `StreamOpener` first saves the position that no slot continues, as other reloads do. It costs one log entry.
 
-**Test.** That test runs the new path, but none forces the interruption.
+**Test.** `SourceLifeCycleTest.reloadOfALostStateContinuesAfterAnInterruption` kills the nodes while the new slot waits for an open transaction.

@@ -71,6 +71,10 @@ public record TableBinding(
         return new TableBinding(name, renamed, keyColumnIds, releasedColumnIds, problem, published);
     }
 
+    public TableBinding withoutProblem() {
+        return new TableBinding(name, columns, keyColumnIds, releasedColumnIds, null, true);
+    }
+
     public TableBinding withProblem(String tableName, String message, boolean isPublished) {
         return new TableBinding(tableName, columns, Set.of(), releasedColumnIds, message, isPublished);
     }

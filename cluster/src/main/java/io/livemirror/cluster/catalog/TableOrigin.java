@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceColumnNames by column id, the name on the sources, which an operator's rename does not change
  * @param createdStaged whether a staged source created the table
  * @param replacements by column id; empty below feature level 2
+ * @param revertMicros by source id, its {@code validFromMicros} before DDL of which its log has nothing yet; empty below feature level 2
  * @param validities by source id; below feature level 2, {@code validFromMicros} covers that DDL too
  * @param droppedSourceColumnIds the columns with a default whose last source was dropped; empty below feature level 2
  * @param movedColumnIds by source id and the source's column number, the column to which views and grants have followed it. The
@@ -46,6 +47,7 @@ public record TableOrigin(
         boolean createdStaged,
         List<RowMask> masks,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ColumnReplacement> replacements,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> revertMicros,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, DefinitionValidity> validities,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> droppedSourceColumnIds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> movedColumnIds) {
@@ -54,10 +56,11 @@ public record TableOrigin(
 
     public static final TableOrigin EMPTY = new TableOrigin(
             List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(), Map.of(),
-            Map.of(), Set.of(), Map.of());
+            Map.of(), Map.of(), Set.of(), Map.of());
 
     public TableOrigin {
         replacements = Objects.requireNonNullElse(replacements, Map.of());
+        revertMicros = Objects.requireNonNullElse(revertMicros, Map.of());
         validities = Objects.requireNonNullElse(validities, Map.of());
         droppedSourceColumnIds = Objects.requireNonNullElse(droppedSourceColumnIds, Set.of());
         movedColumnIds = Objects.requireNonNullElse(movedColumnIds, Map.of());
@@ -78,6 +81,7 @@ public record TableOrigin(
         public final Map<Integer, String> sourceColumnNames;
         public final List<RowMask> masks;
         public final Map<Integer, ColumnReplacement> replacements;
+        public final Map<Integer, Long> revertMicros;
         public final Map<Integer, DefinitionValidity> validities;
         public final Set<Integer> droppedSourceColumnIds;
         public final Map<Integer, Map<Integer, Integer>> movedColumnIds;
@@ -95,11 +99,13 @@ public record TableOrigin(
             sourceColumnNames = new HashMap<>(origin.sourceColumnNames);
             createdStaged = origin.createdStaged;
             replacements = new HashMap<>(origin.replacements);
+            revertMicros = new HashMap<>(origin.revertMicros);
             validities = new HashMap<>(origin.validities);
             droppedSourceColumnIds = new HashSet<>(origin.droppedSourceColumnIds);
             movedColumnIds = new HashMap<>(origin.movedColumnIds);
             Set<Integer> sourceIds = catalog.sources().keySet();
             bindings.keySet().retainAll(sourceIds);
+            revertMicros.keySet().retainAll(sourceIds);
             validities.keySet().retainAll(sourceIds);
             movedColumnIds.keySet().retainAll(sourceIds);
             validFromMicros.keySet().retainAll(sourceIds);
@@ -138,6 +144,7 @@ public record TableOrigin(
                     createdStaged,
                     List.copyOf(masks),
                     Map.copyOf(replacements),
+                    Map.copyOf(revertMicros),
                     Map.copyOf(validities),
                     Set.copyOf(droppedSourceColumnIds),
                     Map.copyOf(movedColumnIds));

@@ -87,7 +87,10 @@ final class BindingChecker {
             }
             if (origin.awaitedSourceIds().contains(source.id())) {
                 problem =
-                        "another source got it in a migration that renamed a table; run that migration on this source too, or run ALTER SOURCE ... RELOAD TABLE if it will not have the table";
+                        "another source got it in a migration that renamed a table; run that migration on this source too, or run ALTER SOURCE ... RELOAD TABLE if it will not have the table"
+                                + (source.finished()
+                                        ? ". If FINISH FORCE has left its rows between two states of the source instead, that statement accepts them as they are"
+                                        : "");
             }
             if (problem != null
                     || snapshot.getTimestampMicros()

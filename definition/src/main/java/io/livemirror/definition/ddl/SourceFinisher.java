@@ -13,11 +13,14 @@ import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class SourceFinisher {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long PROBLEM_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int PROGRESS_TIMEOUT_SECONDS = 60;
     private static final int MAX_ATTEMPT_COUNT = 10;
     private static final String FORCE_ADVICE =
@@ -65,13 +70,16 @@ public final class SourceFinisher {
         AtomicReference<Catalog> checked = new AtomicReference<>(checkSource(source, isForced));
         return new CatalogChange(
                 "ALTER SOURCE",
-                (editor, _) -> {
+                (editor, notices) -> {
                     SourceDefinition current = CatalogObjects.getSource(editor.getCatalog(), source.name());
                     if (!current.finished()
                             && hasChanged(Objects.requireNonNull(checked.get()), editor.getCatalog(), current)) {
                         throw createConflict(source);
                     }
                     acceptLaterDefinitions(editor, current);
+                    if (isForced && !current.finished()) {
+                        revertLaterDdl(editor, current, notices);
+                    }
                     editor.putSource(current.withFinished(true));
                 },
                 (_, _, _) -> Set.of(),
@@ -91,6 +99,58 @@ public final class SourceFinisher {
         });
     }
 
+    /** Handles the DDL that changes rows and that the log has not reached. A table that can have a part of it awaits the operator. */
+    private void revertLaterDdl(CatalogEditor editor, SourceDefinition source, Consumer<String> notices) {
+        Catalog catalog = editor.getCatalog();
+        long watermarkMicros = getWatermarkMicros(source);
+        for (TableSchema table : listTablesWithLaterDdl(catalog, source, watermarkMicros)) {
+            requireNoProblem(
+                    source,
+                    watermarkMicros == SourceWatermark.NO_WATERMARK ? "no replica has its watermark" : null,
+                    TABLE_ADVICE);
+            TableOrigin.Builder origin =
+                    new TableOrigin.Builder(catalog.bindings().getOrigin(table.id()), catalog);
+            long micros = origin.revertMicros.getOrDefault(source.id(), Long.MAX_VALUE);
+            if (micros <= watermarkMicros) {
+                origin.validFromMicros.put(source.id(), micros);
+                origin.masks.removeIf(mask -> mask.sourceId() == source.id() && mask.fromMicros() > micros);
+                origin.bindings.computeIfPresent(source.id(), (_, binding) -> binding.withoutProblem());
+            } else {
+                origin.awaitedSourceIds.add(source.id());
+                notices.accept(
+                        "table %1$s can have a part of DDL that source \"%2$s\" has not reached, so it fails until ALTER SOURCE %2$s RELOAD TABLE %1$s accepts its rows as they are"
+                                .formatted(table.formatName(), source.name()));
+            }
+            editor.putOrigin(table.id(), origin.build());
+        }
+    }
+
+    private static List<TableSchema> listTablesWithLaterDdl(Catalog catalog, SourceDefinition source, long micros) {
+        return catalog.tables().values().stream()
+                .map(TableDefinition::schema)
+                .filter(table -> getValidFromMicros(catalog, table.id(), source) > micros
+                        && getValidFromMicros(catalog, table.id(), source) != TableOrigin.UNSEEN)
+                .toList();
+    }
+
+    /** Returns whether the watermark stands still before DDL, so that a later attempt would fail too. */
+    private boolean isStalledBeforeDdl(Catalog catalog, SourceDefinition source) {
+        long micros = getWatermarkMicros(source);
+        long startNanos = System.nanoTime();
+        long progressNanos = startNanos;
+        while (!listTablesWithLaterDdl(catalog, source, micros).isEmpty()
+                && progressNanos - startNanos < CATCH_UP_NANOS) {
+            if (System.nanoTime() - progressNanos > STALL_NANOS) {
+                return true;
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+            long previousMicros = micros;
+            micros = getWatermarkMicros(source);
+            progressNanos = micros == previousMicros ? progressNanos : System.nanoTime();
+        }
+        return false;
+    }
+
     /** Returns the catalog under which the source was found complete. */
     private Catalog checkSource(SourceDefinition named, boolean isForced) {
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
@@ -103,12 +163,14 @@ public final class SourceFinisher {
             if (origin != null && !isForced) {
                 waitForWatermark(catalog, source, readTargetMicros(catalog, source, origin));
             }
+            boolean isStalled = isForced && isStalledBeforeDdl(catalog, source);
             requireNoProblem(source, loadProblems.findProblem(catalog, source), TABLE_ADVICE);
             if (origin != null && !isForced) {
                 requireNoProblem(source, queryProblems.findProblem(catalog, source), TABLE_ADVICE);
             }
             if (!hasChanged(catalog, catalogs.refresh(), source)) {
-                requireNoProblem(source, origin == null ? null : findBindingProblem(catalog, source), TABLE_ADVICE);
+                requireNoProblem(
+                        source, origin == null ? null : findBindingProblem(catalog, source, isStalled), TABLE_ADVICE);
                 return catalog;
             }
         }
@@ -159,13 +221,16 @@ public final class SourceFinisher {
                 : watermark.replicas().getLast().watermarkMicros();
     }
 
-    private @Nullable String findBindingProblem(Catalog catalog, SourceDefinition source) {
+    private @Nullable String findBindingProblem(Catalog catalog, SourceDefinition source, boolean isStalled) {
         for (TableDefinition table : catalog.tables().values()) {
             int tableId = table.schema().id();
             TableOrigin origin = catalog.bindings().getOrigin(tableId);
             TableBinding binding = Objects.requireNonNullElse(origin.findBinding(source.id()), TableBinding.NONE);
-            if (getValidFromMicros(catalog, tableId, source) > getWatermarkMicros(source)
-                    || binding.problem() != null
+            long micros = getValidFromMicros(catalog, tableId, source);
+            boolean isRevertible = isStalled
+                    && origin.revertMicros().getOrDefault(source.id(), Long.MAX_VALUE) <= getWatermarkMicros(source);
+            if ((isStalled ? micros == TableOrigin.UNSEEN : micros > getWatermarkMicros(source))
+                    || (binding.problem() != null && (binding.published() || !isRevertible))
                     || binding.columns().stream()
                             .anyMatch(column -> column.problem() != null
                                     && origin.sourceColumnNames().containsValue(column.name()))) {

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -164,6 +165,15 @@ public final class TableEditor {
                     SqlState.INVALID_TABLE_DEFINITION, "column \"" + columnName + "\" is in a primary key");
         }
         replaceColumn(column, columnName, column.type(), true);
+    }
+
+    /** Gives the columns {@code columnIds} that order, within the positions that they have. */
+    public void reorderColumns(List<Integer> columnIds) {
+        TableSchema schema = buildSchema(0);
+        Iterator<Integer> nextIds = columnIds.iterator();
+        columns.replaceAll(column -> columnIds.contains(column.id())
+                ? schema.columns().get(schema.findColumnIndex(nextIds.next()))
+                : column);
     }
 
     public void renameTable(String newName) {

@@ -15,7 +15,7 @@ public final class TypeWidening {
     }
 
     /** Returns false if a type is stored as text, and a cast from {@code from} to {@code to} can change or reject that. */
-    static boolean keepsText(DataType from, DataType to) {
+    public static boolean keepsText(DataType from, DataType to) {
         if (from.kind() == TypeKind.TIMESTAMP && to.kind() == TypeKind.TIMESTAMPTZ) {
             return false; // The cast depends on the time zone.
         }

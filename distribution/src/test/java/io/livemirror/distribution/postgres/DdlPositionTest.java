@@ -93,6 +93,74 @@ class DdlPositionTest extends MirrorTestBase {
                 "TABLE event", "ALTER TABLE event ATTACH PARTITION spare FOR VALUES FROM (200) TO (300)", removal);
     }
 
+    /** The table is never published by itself, and its sessions keep no statistics. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE event ATTACH PARTITION spare FOR VALUES FROM (200) TO (300)",
+                "ALTER TABLE spare INHERIT archive"
+            })
+    void snapshotWithAMemberThatNoReadingSawIsNotAnsweredWithoutIt(String link) throws Exception {
+        mirrorTables(
+                CREATE_EVENTS + "DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLE event, archive",
+                ALL_EVENTS);
+        shard.execute("ALTER DATABASE %s SET track_counts = off".formatted(shard.name()));
+        assertEachSnapshot(
+                ALL_EVENTS,
+                "CREATE TABLE spare (LIKE event INCLUDING ALL); INSERT INTO spare VALUES (201, 1)",
+                link,
+                "DROP TABLE spare");
+    }
+
+    @Test
+    void linksThatAddNoRowsRefuseNoSnapshot() throws Exception {
+        mirrorTables(CREATE_EVENTS, "TABLE event");
+        cluster.execute("CREATE SOURCE idle");
+        Map<String, List<String>> expectedRows = Map.of(readClock(), shard.queryRows("TABLE event"));
+        try (Connection writer = shard.connect()) {
+            Sql.execute(writer, "BEGIN; CREATE TABLE event_3 PARTITION OF event FOR VALUES FROM (200) TO (300)");
+            shard.execute("INSERT INTO archive VALUES (1)");
+            assertEqualAfterLoad(shard, "SELECT 1");
+            Sql.execute(writer, "COMMIT");
+        }
+        shard.execute("CREATE INDEX by_amount ON event (amount)");
+        assertEqualNow(shard, "TABLE event");
+        shard.execute(
+                "DROP INDEX by_amount",
+                "CREATE TABLE job (job_id serial PRIMARY KEY, state text DEFAULT 'new')",
+                "ALTER TABLE job ADD note text");
+        assertThat(assertSnapshots("TABLE event", expectedRows)).isZero();
+    }
+
+    @Test
+    void deletedRowHasNoValueOfFalselyImmutableCompiledCode() throws Exception {
+        mirrorTables("""
+            CREATE FUNCTION get_process_id() RETURNS int IMMUTABLE LANGUAGE internal AS 'pg_backend_pid';
+            CREATE TABLE job (id int PRIMARY KEY, writer_id int GENERATED ALWAYS AS (id + get_process_id()) STORED)""", "TABLE job");
+        assertEachSnapshot("TABLE job", "INSERT INTO job VALUES (1)", "DELETE FROM job");
+    }
+
+    @Test
+    void immutableCompiledCodeRefusesNoSnapshot() throws Exception {
+        mirrorTables("""
+            CREATE EXTENSION citext; CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE internal AS 'int4um';
+            CREATE TABLE job (id int PRIMARY KEY, code int GENERATED ALWAYS AS (citext_hash(negate(id)::text::citext)) STORED)""", "TABLE job");
+        assertThat(assertEachSnapshot("TABLE job", "INSERT INTO job VALUES (1)", "DELETE FROM job"))
+                .isZero();
+    }
+
+    @Test
+    void renamedDictionaryHasItsNewName() throws Exception {
+        mirrorTables("CREATE TABLE item (id int PRIMARY KEY, dictionary regdictionary)", "TABLE item");
+        for (String script : List.of(
+                "CREATE TEXT SEARCH DICTIONARY words (TEMPLATE = simple); INSERT INTO item VALUES (1, 'words')",
+                "ALTER TEXT SEARCH DICTIONARY words RENAME TO terms",
+                "DROP TEXT SEARCH DICTIONARY terms")) {
+            shard.execute(script);
+            assertEqualAfterLoad(shard, "TABLE item");
+        }
+    }
+
     @Test
     void snapshotWithABriefChildIsNotAnsweredWithoutIt() throws Exception {
         mirrorTables(

@@ -2,6 +2,7 @@ package io.livemirror.distribution.postgres;
 
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
@@ -9,6 +10,7 @@ import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load that is interrupted more often than it takes still ends, with the source's rows. */
@@ -72,6 +74,88 @@ class InterruptedLoadTest extends MirrorTestBase {
             });
         }
         assertEqualNow(shard, "SELECT id, md5(body) FROM item");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "citext; chr(65 + n % 26 + n % 3 / 2 * 32)",
+                "citext[]; ARRAY[chr(65 + n % 26 + n % 3 / 2 * 32), NULL]",
+                "int4range; int4range(n % 26, 99)",
+                "pair; ROW(n % 26, NULL)::pair"
+            })
+    void loadResumesWithAKeyOfAnyType(String type, String expression) throws Exception {
+        shard.execute("""
+                CREATE EXTENSION citext; CREATE TYPE pair AS (x int, y text);
+                CREATE TABLE item (name %s, id int, body text, PRIMARY KEY (name, id));
+                INSERT INTO item SELECT %s, n, '' FROM generate_series(1, %d) n""".formatted(type, expression, ROW_COUNT));
+        assertLoadResumes(
+                "UPDATE item SET name = (SELECT %s FROM (VALUES (ROUND)) v (n)) WHERE id %% 200 = ROUND %% 200"
+                        .formatted(expression));
+    }
+
+    @Test
+    void loadResumesWithKeysThatRepeatInChildren() throws Exception {
+        shard.execute("""
+                CREATE TABLE item (id int PRIMARY KEY, body text); INSERT INTO item SELECT n, '' FROM generate_series(1, 700) n;
+                CREATE TABLE item_1 (PRIMARY KEY (id)) INHERITS (item); INSERT INTO item_1 TABLE ONLY item;
+                CREATE TABLE item_2 (PRIMARY KEY (id)) INHERITS (item); INSERT INTO item_2 TABLE ONLY item""");
+        assertLoadResumes(
+                "UPDATE item_1 SET id = -id WHERE id = 700 - ROUND; UPDATE item SET body = 'ROUND' WHERE id % 50 = ROUND % 50");
+    }
+
+    @Test
+    void loadResumesWhileTheKeysOfRowsWithLargeValuesChange() throws Exception {
+        shard.execute("""
+                CREATE TABLE item (id int PRIMARY KEY, amount int, body text); ALTER TABLE item ALTER body SET STORAGE EXTERNAL;
+                INSERT INTO item SELECT n, 0, n || repeat('x', 3000) FROM generate_series(1, %d) n""".formatted(ROW_COUNT));
+        assertLoadResumes("""
+                UPDATE item SET id = -id WHERE abs(id) = 2000 - ROUND % 1000; UPDATE item SET amount = amount + 1 WHERE id % 2 = -1;
+                UPDATE item SET id = id - 5000 WHERE id = ROUND - 2003 AND id % 3 = 0""");
+    }
+
+    @Test
+    void loadInChunksBlocksNoConcurrentIndex() throws Exception {
+        shard.execute("CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item SELECT generate_series(1, 100000)");
+        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 100)");
+        waitUntil(() -> {
+            assertThat(queryStatus(shard, "load_progress")).contains("copying");
+            if (!queryStatus(shard, "load_progress").contains("chunks")) {
+                shard.execute("SELECT pg_terminate_backend(pid, 10000) FROM pg_locks WHERE locktype = 'advisory'");
+            }
+            assertThat(queryStatus(shard, "load_progress")).containsPattern("chunks, ([5-9]\\d\\d|\\d{4,}) rows");
+        });
+        assertThatCode(() -> shard.execute("SET statement_timeout = '1min'", "CREATE INDEX CONCURRENTLY ON item (id)"))
+                .doesNotThrowAnyException();
+    }
+
+    /** Ends the load's connection and then the stream, each after 500 rows, while {@code changes} run. */
+    private void assertLoadResumes(String changes) throws Exception {
+        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 700)");
+        String pids = "pg_locks WHERE locktype = 'advisory'";
+        int interruptionCount = 0;
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
+        try (Connection writer = shard.connect()) {
+            String progress = "";
+            for (int round = 0; !isLoaded(); ) {
+                String previousProgress = progress;
+                progress = queryStatus(shard, "load_progress");
+                if (!progress.equals(previousProgress)) {
+                    Sql.execute(writer, changes.replace("ROUND", Integer.toString(round++)));
+                }
+                if (progress.matches(".*\"item\": copying.*, ([5-9]\\d\\d|\\d{4}) rows.*")
+                        && !Sql.queryRows(writer, "SELECT pg_terminate_backend(pid, 10000) FROM " + pids)
+                                .isEmpty()) {
+                    pids = "pg_stat_replication";
+                    assertThat(++interruptionCount).isLessThan(MAX_INTERRUPTION_COUNT);
+                }
+                assertThat(System.nanoTime() - deadlineNanos).isNegative();
+            }
+        }
+        assertThat(interruptionCount).isPositive();
+        assertEqualNow(shard, "TABLE item");
+        assertThat(queryStatus(shard, "anomaly_count")).isEqualTo("0");
     }
 
     private static boolean isLoaded() throws Exception {

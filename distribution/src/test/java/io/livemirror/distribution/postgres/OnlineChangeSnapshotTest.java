@@ -58,8 +58,9 @@ class OnlineChangeSnapshotTest extends MirrorTestBase {
     }
 
     @Test
-    void forcedFinishIsRefusedIfDdlHasRemovedRowsAheadOfTheStream() {
-        assertThatThrownBy(() -> finishBehindDdl("DROP TABLE item_1")).hasMessageContaining("are incomplete");
+    void forcedFinishKeepsTheRowsThatDdlHasRemovedAheadOfTheStream() throws Exception {
+        finishBehindDdl("DROP TABLE item_1");
+        assertThat(cluster.queryRows("TABLE item")).containsExactly("1|10|a");
     }
 
     @Test
@@ -87,6 +88,11 @@ class OnlineChangeSnapshotTest extends MirrorTestBase {
             shard.execute(
                     "INSERT INTO pause VALUES (1, %s)".formatted(dictionaryOid),
                     ddl + "; ALTER TABLE pause ADD marker int");
+            // No reading is applied inside a transaction, but a new session begins with one.
+            waitUntil(() -> assertThat(
+                            shard.queryRows(
+                                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'relation'"))
+                    .isNotEmpty());
             waitUntil(() -> assertThat(
                             cluster.queryRows("SELECT 1 FROM information_schema.columns WHERE column_name = 'marker'"))
                     .isNotEmpty());

@@ -119,6 +119,26 @@ class ShardDifferenceTest extends TwoShardTestBase {
     }
 
     @Test
+    void columnsThatExchangeTheirNamesHaveTheSourcesOrder() throws Exception {
+        mirrorShards(
+                "CREATE TABLE item (price int, id int PRIMARY KEY, cost int, note text); INSERT INTO item VALUES (100, 1, 60, 'a')");
+        List<String> steps = List.of(
+                "ALTER TABLE item RENAME price TO tmp",
+                "ALTER TABLE item RENAME cost TO price",
+                "ALTER TABLE item RENAME tmp TO cost");
+        for (List<String> scripts : List.of(List.of(String.join("; ", steps)), steps)) {
+            for (Shard source : shards) {
+                for (String script : scripts) {
+                    source.execute(script);
+                    assertAllEqualAfterLoad("SELECT id FROM item");
+                }
+            }
+            executeOnShards("INSERT INTO item SELECT 1, max(id) + 1, 2 FROM item");
+            assertAllEqualAfterLoad("TABLE item");
+        }
+    }
+
+    @Test
     void droppedObjectThatNoValueNamesNeedsNoLoad() throws Exception {
         mirrorShards("""
             CREATE VIEW v AS SELECT; CREATE VIEW w AS SELECT; CREATE TABLE item (id int PRIMARY KEY, target regclass, targets regclass[]);

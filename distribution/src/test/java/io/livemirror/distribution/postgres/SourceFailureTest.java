@@ -37,6 +37,23 @@ class SourceFailureTest extends MirrorTestBase {
         oldestPostgres.close();
     }
 
+    @Test
+    void columnThatTakesTheNumberOfALostOneIsNoRename() throws Exception {
+        TestPostgres server = startMirroring(TestPostgres.NEWEST_VERSION);
+        server.saveCopy();
+        shard.execute("ALTER TABLE item ADD rating int DEFAULT 5");
+        assertEqualAfterLoad(shard, "TABLE item");
+        cluster.execute("CREATE VIEW report AS SELECT id, rating FROM item");
+        server.restoreCopy();
+        shard.execute("ALTER TABLE item ADD salary int DEFAULT 90000", "ALTER TABLE item RENAME id TO item_id");
+        cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
+        assertEqualAfterLoad(shard, "SELECT count(*) FROM item");
+        assertEqualAfterLoad(shard, "TABLE item");
+        assertThatThrownBy(() -> queryMirror(shard, "SELECT rating FROM report"))
+                .hasMessageContaining("dropped");
+        assertThat(queryMirror(shard, "SELECT id FROM report")).containsExactly("1");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {15, 18})
     void restoredServerIsAnErrorUntilTheSourceIsReloaded(int version) throws Exception {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestPostgres;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -173,6 +175,27 @@ class SourceLifeCycleTest extends MirrorTestBase {
         cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
         assertEqualAfterLoad(shard, "TABLE item");
         assertThat(queryMirror(shard, "TABLE other")).isEmpty();
+    }
+
+    @Test
+    void reloadOfALostStateContinuesAfterAnInterruption() throws Exception {
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        cluster.getProcesses().stop();
+        damageStates();
+        cluster.startStoppedNodes();
+        try (Connection writer = shard.connect()) {
+            // The new slot waits for this transaction, and is completed without its session.
+            Sql.execute(writer, "BEGIN; SELECT pg_current_xact_id()");
+            waitUntil(() -> assertThat(queryStatus(shard, "error")).contains("missing or damaged"));
+            cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
+            waitUntil(() -> assertThat(
+                            shard.queryRows("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'transactionid'"))
+                    .isNotEmpty());
+            cluster.getProcesses().kill();
+        }
+        cluster.startStoppedNodes();
+        assertEqualAfterLoad(shard, "TABLE item");
     }
 
     private static void damageStates() throws IOException {

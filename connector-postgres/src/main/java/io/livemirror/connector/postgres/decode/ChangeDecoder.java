@@ -6,7 +6,9 @@ import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Adds one table's Insert, Update and Delete messages to a batch
@@ -54,29 +56,60 @@ public final class ChangeDecoder {
 
     /** {@code body} is the part of the message after the relation's OID. A change that throws adds nothing. */
     public void decodeChange(byte type, ByteBuffer body, ChangeBatchBuilder batch) {
-        addChange(type, TextTuple.readChange(type, body, oldTuple, newTuple), body, batch);
+        boolean hasOldTuple = TextTuple.readChange(type, body, oldTuple, newTuple);
+        // An update that moves a row into a row filter is sent as an insert, still without its unchanged TOAST values.
+        if (type == 'I' && newTuple.hasUnchangedValue()) {
+            throw createIncompleteRowError();
+        }
+        addChange(type, hasOldTuple, body, batch);
     }
 
-    /** Decodes a change as if the table had only the keys {@code isIncluded}. An update can become a delete or an insert. */
-    public void decodeChange(byte type, ByteBuffer body, ChangeBatchBuilder batch, Predicate<List<String>> isIncluded) {
+    public static LivemirrorException createIncompleteRowError() {
+        return new LivemirrorException(SqlState.DATA_EXCEPTION, INCOMPLETE_ROW_MESSAGE);
+    }
+
+    /**
+     * Decodes a change as if the table had only the keys {@code isIncluded}. An update can become a delete, or an insert with
+     * NULL for its unchanged values. {@code incompleteKeys} follows such rows. Returns whether that set has changed.
+     */
+    public boolean decodeChange(
+            byte type,
+            ByteBuffer body,
+            ChangeBatchBuilder batch,
+            Predicate<List<String>> isIncluded,
+            Set<List<String>> incompleteKeys) {
         List<List<String>> keys = readKeys(type, body);
         boolean includesOld = isIncluded.test(keys.getFirst());
         boolean includesNew = isIncluded.test(keys.getLast());
-        if (includesOld || includesNew) {
-            addChange(
-                    includesOld == includesNew ? type : (byte) (includesOld ? 'D' : 'I'),
-                    TextTuple.readChange(type, body, oldTuple, newTuple),
-                    body,
-                    batch);
+        if (!includesOld && !includesNew) {
+            return false;
         }
+        byte includedType = includesOld == includesNew ? type : (byte) (includesOld ? 'D' : 'I');
+        boolean wasIncomplete = includesOld && incompleteKeys.contains(keys.getFirst());
+        boolean isIncomplete =
+                includedType != 'D' && (wasIncomplete || (includedType == 'I' && newTuple.hasUnchangedValue()));
+        addChange(includedType, TextTuple.readChange(type, body, oldTuple, newTuple), body, batch);
+        if (wasIncomplete && isIncomplete && keys.getFirst().equals(keys.getLast())) {
+            return false;
+        }
+        if (wasIncomplete) {
+            incompleteKeys.remove(keys.getFirst());
+        }
+        if (isIncomplete) {
+            incompleteKeys.add(keys.getLast());
+        }
+        return wasIncomplete || isIncomplete;
     }
 
-    /** Returns the texts of the change's key before it and after it, without consuming {@code body}. */
+    /** Returns the texts of the change's key before it and after it, each followed by the member key, without consuming {@code body}. */
     public List<List<String>> readKeys(byte type, ByteBuffer body) {
         boolean hasOldTuple = TextTuple.readChange(type, body.duplicate(), oldTuple, newTuple);
-        return List.of(
-                (hasOldTuple ? oldTuple : newTuple).readKey(keyIndexes),
-                (type == 'D' ? oldTuple : newTuple).readKey(keyIndexes));
+        return List.of(readKey(hasOldTuple ? oldTuple : newTuple), readKey(type == 'D' ? oldTuple : newTuple));
+    }
+
+    private List<String> readKey(TextTuple tuple) {
+        return Stream.concat(tuple.readKey(keyIndexes).stream(), Stream.of(Long.toString(memberKey)))
+                .toList();
     }
 
     private void addChange(byte type, boolean hasOldTuple, ByteBuffer body, ChangeBatchBuilder batch) {
@@ -88,16 +121,21 @@ public final class ChangeDecoder {
                 return;
             }
         }
+        if (type == 'I') {
+            newTuple.clearUnchangedValues();
+        }
         converter.convertRow(newTuple, row);
         setMemberKey(row);
         if (generatedTuple.lengths.length > 0) {
             generatedTuple.readTupleData(body);
+            if (type == 'I') {
+                generatedTuple.clearUnchangedValues();
+            }
             generatedConverter.addColumns(generatedTuple, row);
         }
         if (type == 'U') {
             batch.update(hasOldTuple ? key : row, row);
         } else {
-            requireCompleteTuple();
             batch.insert(row);
         }
     }
@@ -112,15 +150,6 @@ public final class ChangeDecoder {
     private void setMemberKey(ChangeRow target) {
         if (memberColumnIndex >= 0) {
             target.setLong(memberColumnIndex, memberKey);
-        }
-    }
-
-    /** An update that moves a row into a row filter is sent as an insert, still without its unchanged TOAST values. */
-    private void requireCompleteTuple() {
-        for (int length : newTuple.lengths) {
-            if (length == TextTuple.UNCHANGED) {
-                throw new LivemirrorException(SqlState.DATA_EXCEPTION, INCOMPLETE_ROW_MESSAGE);
-            }
         }
     }
 }

@@ -46,6 +46,21 @@ public final class TextTuple {
         return lengths[index] == UNCHANGED;
     }
 
+    boolean hasUnchangedValue() {
+        for (int length : lengths) {
+            if (length == UNCHANGED) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void clearUnchangedValues() {
+        for (int index = 0; index < lengths.length; index++) {
+            lengths[index] = Math.max(lengths[index], NULL);
+        }
+    }
+
     /** Returns null for a NULL or an unchanged value. */
     public @Nullable String findText(int index) {
         return lengths[index] < 0 ? null : new String(data, starts[index], lengths[index], StandardCharsets.UTF_8);

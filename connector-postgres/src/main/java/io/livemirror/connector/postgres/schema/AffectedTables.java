@@ -58,7 +58,7 @@ public final class AffectedTables {
         return changes;
     }
 
-    private static Map<Integer, PublishedTable> mapTablesByOid(Publication publication) {
+    static Map<Integer, PublishedTable> mapTablesByOid(Publication publication) {
         Map<Integer, PublishedTable> tablesByOid = new HashMap<>();
         publication.partitions().forEach(table -> tablesByOid.put(table.oid(), table));
         publication.tables().forEach(table -> tablesByOid.put(table.oid(), table));

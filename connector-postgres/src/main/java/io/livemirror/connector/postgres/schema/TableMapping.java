@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,10 +126,21 @@ public record TableMapping(
     }
 
     public TableMapping withOid(int oid) {
+        return withSource(source.withOid(oid), columnIds);
+    }
+
+    TableMapping withColumnNumbers(IntUnaryOperator numbers) {
+        return withSource(
+                source.withNumbers(source.oid(), numbers),
+                columnIds.entrySet().stream()
+                        .collect(Collectors.toMap(entry -> numbers.applyAsInt(entry.getKey()), Map.Entry::getValue)));
+    }
+
+    private TableMapping withSource(PublishedTable newSource, Map<Integer, Integer> newColumnIds) {
         return new TableMapping(
-                source.withOid(oid),
+                newSource,
                 tableId,
-                columnIds,
+                newColumnIds,
                 layouts,
                 reloadCount,
                 isLoaded,

@@ -209,7 +209,10 @@ final class ChangeRouter {
             if (!untestedKeys.isEmpty()) {
                 prefix.testKeys(connection, table.mapping.source(), untestedKeys);
             }
-            decoder.decodeChange(type, body.duplicate(), tables.log.getTransaction(), prefix::containsKey);
+            if (decoder.decodeChange(
+                    type, body.duplicate(), tables.log.getTransaction(), prefix::containsKey, table.incompleteKeys)) {
+                tables.recordIncompleteKeys(table, prefix);
+            }
         } catch (SQLException | LivemirrorException failure) {
             failAfterQuery(table, connection, failure);
         }
@@ -255,6 +258,7 @@ final class ChangeRouter {
             if (value < removed.range().lower() || value > removed.range().upper()) {
                 continue;
             }
+            tables.revertibleDdl.recordEffect();
             boolean followsRemoval = tables.getStreamLsn() >= removed.lsn();
             if (followsRemoval
                     && (tables.getHeartbeatMicros() >= removed.fromMicros() || tables.exposeChanges(table))) {

@@ -3,6 +3,9 @@ package io.livemirror.connector.postgres.session;
 import io.livemirror.connector.postgres.decode.ChangeDecoder;
 import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.core.schema.TableSchema;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +37,13 @@ final class FollowedTable {
     @Nullable
     LoadedPrefix prefix;
 
+    /** The rows that updates have moved into {@link #prefix} without their large values; see {@link RowCompleter}. */
+    final Set<List<String>> incompleteKeys = new LinkedHashSet<>();
+
     /** Whether a load has lost its connection, and none has completed since. */
     boolean isInterrupted;
 
-    /** Whether a row has lacked its large values since the last load. A load without chunks has them under the old key. */
+    /** Whether too many rows have lacked their large values since the last load. A load without chunks has them under the old key. */
     boolean requiresWholeLoad;
 
     private long retryDelayNanos;

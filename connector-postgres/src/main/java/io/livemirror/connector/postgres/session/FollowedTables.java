@@ -6,6 +6,7 @@ import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.postgres.decode.ChangeDecoder;
 import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.schema.AffectedTables;
 import io.livemirror.connector.postgres.schema.DefinitionChange;
@@ -47,6 +48,11 @@ final class FollowedTables {
     /** A new source's leader can move at once, which is no reason for the slower load in chunks. */
     private static final int MAX_INTERRUPTION_COUNT = 3;
 
+    /** The state has each incomplete key, and is written for each transaction that changes one. Above these, a load without chunks is cheaper. */
+    private static final int MAX_INCOMPLETE_KEY_COUNT = 16384;
+
+    private static final int MAX_STATE_COUNT_PER_CHUNK = 128;
+
     /** Work that needs the lock. */
     @FunctionalInterface
     interface LockedAction {
@@ -58,6 +64,7 @@ final class FollowedTables {
 
     final LogWriter log;
     final RowPurger purger;
+    final RevertibleDdl revertibleDdl;
 
     private final ConnectorContext context;
     private final ServerIdentity identity;
@@ -87,9 +94,6 @@ final class FollowedTables {
     private Map<Integer, Map<Integer, String>> transientNames = Map.of();
 
     /** See {@link MappingState}. */
-    private @Nullable Long removedLinkCount;
-
-    /** See {@link MappingState}. */
     private int interruptionCount;
 
     private boolean hasUnwrittenState;
@@ -117,6 +121,7 @@ final class FollowedTables {
         this.log = log;
         this.identity = identity;
         purger = new RowPurger(context, this);
+        revertibleDdl = new RevertibleDdl(context);
         guard = new SnapshotGuard(context);
         hasNewTimeline = savedState != null && savedState.identity().timeline() != identity.timeline();
         heartbeatMicros = log.getTimestamp();
@@ -125,11 +130,12 @@ final class FollowedTables {
         committedMicros = heartbeatMicros + 1;
         hasUnwrittenState = savedState == null || !savedState.identity().equals(identity);
         if (savedState != null) {
-            removedLinkCount = savedState.removedLinkCount();
             savedState.tables().forEach((name, mapping) -> tablesByName.put(name, new FollowedTable(mapping)));
             for (FollowedTable table : tablesByName.values()) {
                 List<String> lastKey = savedState.loadedKeys().get(table.mapping.tableId());
                 table.prefix = lastKey == null ? null : new LoadedPrefix(lastKey);
+                table.incompleteKeys.addAll(
+                        savedState.incompleteKeys().getOrDefault(table.mapping.tableId(), List.of()));
             }
             interruptionCount = savedState.interruptionCount();
             boolean wasLoading = savedState.tables().values().stream()
@@ -178,20 +184,6 @@ final class FollowedTables {
     void recordTransientNames(Map<Integer, Map<Integer, String>> namesByOid) {
         transientNames = namesByOid;
         reconciledCatalog = null;
-    }
-
-    @Nullable
-    Long getRemovedLinkCount() {
-        return removedLinkCount;
-    }
-
-    /** Only a source with partitions or children writes a state for this count alone. */
-    void setRemovedLinkCount(long count) {
-        if (!Objects.equals(removedLinkCount, count) && context.hasFeatureLevel2()) {
-            removedLinkCount = count;
-            hasUnwrittenState |= tablesByName.values().stream()
-                    .anyMatch(table -> table.mapping.source().isParent());
-        }
     }
 
     void finishRange(FollowedTable table, RemovedRange removed) {
@@ -286,8 +278,8 @@ final class FollowedTables {
                 .orElse(null);
     }
 
-    /** Follows the differences between the source's tables, the mirrored tables and the mappings. */
-    void reconcileTables(Publication publication, MemberSizes sizes, boolean isStreamCurrent) {
+    /** Follows the differences between the source's tables, the mirrored tables and the mappings. {@code isAhead} is whether the stream precedes all of them. */
+    void reconcileTables(Publication publication, MemberSizes sizes, boolean isStreamCurrent, boolean isAhead) {
         if (reconciledPublication == null) {
             invalidateProvisionalTables(publication, sizes);
         }
@@ -314,16 +306,19 @@ final class FollowedTables {
         Catalog catalog = context.catalogs().getCatalog();
         reconciledCatalog = catalog;
         CatalogEditor trial = new CatalogEditor(catalog);
-        Map<String, Result> results = reconcileCatalog(input, trial);
+        Map<String, Result> results = reconcileCatalog(input, trial, isAhead);
         if (!trial.getCatalog().equals(catalog)) {
             catalog = context.catalogs().update(editor -> {
                 reconciledCatalog = editor.getCatalog();
                 results.clear();
-                results.putAll(reconcileCatalog(input, editor));
+                results.putAll(reconcileCatalog(input, editor, isAhead));
             });
         }
         reconciledPublication = publication;
         transientNames = Map.of();
+        if (!keepsRows(results)) {
+            revertibleDdl.recordEffect();
+        }
         applyResults(results, catalog, filler);
         updateStatus();
     }
@@ -358,6 +353,7 @@ final class FollowedTables {
 
     /** Handles the changes of a relation that was gone at {@code micros}, and that a table can have included until then. */
     void guardAgainstRelation(String schemaName, String name, RowShape shape, Set<Long> parentOids, long micros) {
+        revertibleDdl.recordEffect();
         guard.raiseValidFrom(
                 createAffectedTables(context.catalogs().getCatalog())
                         .findIncludingIds(schemaName, name, shape, parentOids),
@@ -366,6 +362,7 @@ final class FollowedTables {
 
     /** Makes the tables that are or include one of the relations {@code oids} refuse the snapshots up to {@code micros}. */
     void guardParents(Set<Long> oids, long micros) {
+        revertibleDdl.recordEffect();
         guard.raiseValidFrom(
                 tablesByName.values().stream()
                         .filter(table -> Arrays.stream(table.mapping.source().listRelationOids())
@@ -377,6 +374,7 @@ final class FollowedTables {
 
     /** Discards the table's rows, so that queries on it fail until it is loaded again. */
     void invalidateTable(FollowedTable table, String cause) {
+        revertibleDdl.recordEffect();
         if (table.mapping.isLoaded()) {
             guard.announceReloads(List.of(table.mapping.tableId()));
         }
@@ -418,13 +416,27 @@ final class FollowedTables {
         updateStatus();
     }
 
+    /** Records that the open transaction changes the table's incomplete keys. */
+    void recordIncompleteKeys(FollowedTable table, LoadedPrefix prefix) {
+        hasUnwrittenState = true;
+        prefix.incompleteChangeLsns.add(streamLsn);
+        if (table.incompleteKeys.size() > MAX_INCOMPLETE_KEY_COUNT
+                || prefix.incompleteChangeLsns.size() > MAX_STATE_COUNT_PER_CHUNK) {
+            throw ChangeDecoder.createIncompleteRowError();
+        }
+    }
+
     private void setPrefix(FollowedTable table, @Nullable LoadedPrefix prefix) {
         hasUnwrittenState |= !Objects.equals(table.prefix, prefix);
         table.prefix = prefix;
+        if (prefix == null) {
+            table.incompleteKeys.clear();
+        }
     }
 
     /** Keeps queries on {@code table} off the snapshots up to {@code micros}, which can have values of later transactions. */
     void refuseEarlierSnapshots(FollowedTable table, long micros) {
+        revertibleDdl.recordEffect();
         if (table.load != null && !table.load.isChunked()) {
             table.loadLookupMicros = micros;
         } else {
@@ -471,7 +483,7 @@ final class FollowedTables {
             stateId = context.store()
                     .writeState(
                             new MappingState(
-                                    identity, getMappings(), removedLinkCount, getLoadedKeys(), interruptionCount),
+                                    identity, getMappings(), getLoadedKeys(), getIncompleteKeys(), interruptionCount),
                             stateId);
             hasUnwrittenState = false;
         }
@@ -482,7 +494,8 @@ final class FollowedTables {
     }
 
     /** The DDL has committed at an unknown time before the reading, so an altered table refuses the snapshots up to it. */
-    private Map<String, Result> reconcileCatalog(PublicationReconciler.Input input, CatalogEditor editor) {
+    private Map<String, Result> reconcileCatalog(
+            PublicationReconciler.Input input, CatalogEditor editor, boolean isAhead) {
         Catalog before = editor.getCatalog();
         Set<Integer> affectedIds = findAffectedIds(before, input.publication(), input.sizes());
         Map<String, Result> results = PublicationReconciler.reconcileTables(input, editor);
@@ -495,7 +508,22 @@ final class FollowedTables {
                 changes,
                 getMicrosAfter(input.sizes().micros()),
                 hasPendingReading);
+        revertibleDdl.updateEntries(editor, before, isAhead, heartbeatMicros);
         return results;
+    }
+
+    /** Returns whether applying {@code results} adds nothing to the log. */
+    private boolean keepsRows(Map<String, Result> results) {
+        return results.size() == tablesByName.size()
+                && results.entrySet().stream().allMatch(entry -> {
+                    FollowedTable table = tablesByName.get(entry.getKey());
+                    TableMapping mapping = entry.getValue().mapping();
+                    return table != null
+                            && mapping.tableId() == table.mapping.tableId()
+                            && mapping.isLoaded() == table.mapping.isLoaded()
+                            && mapping.purges().equals(table.mapping.purges())
+                            && entry.getValue().fills().isEmpty();
+                });
     }
 
     /**
@@ -561,6 +589,13 @@ final class FollowedTables {
             }
         }
         return keys;
+    }
+
+    private Map<Integer, List<List<String>>> getIncompleteKeys() {
+        return tablesByName.values().stream()
+                .filter(table -> !table.incompleteKeys.isEmpty())
+                .collect(
+                        Collectors.toMap(table -> table.mapping.tableId(), table -> List.copyOf(table.incompleteKeys)));
     }
 
     /** Returns an upper bound of the timestamp that the log gives the open transaction, or one that begins now. */

@@ -4,6 +4,7 @@ import io.livemirror.connector.postgres.source.KeyOrder;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys up to {@link #lastKey} of a table that is loaded in chunks. The stream keeps their rows current. Callers hold the lock. */
 final class LoadedPrefix {
+    /** Empty if all keys are loaded. */
     final List<String> lastKey;
+
+    /** The positions of the transactions that have changed {@link FollowedTable#incompleteKeys} since the last chunk. */
+    final Set<Long> incompleteChangeLsns = new HashSet<>();
 
     private @Nullable KeyOrder order;
     private Map<List<String>, Boolean> testedKeys = Map.of();

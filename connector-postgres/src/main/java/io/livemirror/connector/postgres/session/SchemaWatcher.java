@@ -82,19 +82,19 @@ final class SchemaWatcher {
         this.scope = scope;
         this.connection = connection;
         this.reader = reader;
-        memberDetector = new TransientMemberDetector(context.slot().name(), tables.getRemovedLinkCount());
+        memberDetector = new TransientMemberDetector(context.slot().name());
     }
 
     /** Follows any DDL so far, in a transaction of its own. The stream continues while the catalog is read. */
     void pollCatalog() throws SQLException, IOException {
         Reading reading = readPublication();
-        tables.runLocked(scope, () -> applyReading(reading));
+        tables.runLocked(scope, () -> applyReading(reading, isAheadOfStream()));
     }
 
     /** Follows the DDL of transaction {@code xid} and all earlier ones. The caller holds the lock. */
     void includeTransaction(int xid) throws SQLException, InterruptedException {
         if (!includesTransaction(applied, xid)) {
-            applyReading(checkCatalog(xid));
+            applyReading(checkCatalog(xid), false);
         }
     }
 
@@ -127,6 +127,7 @@ final class SchemaWatcher {
     /** Records that the stream has reached transaction {@code xid}. The caller holds the lock. */
     void recordTransaction(int xid, long lsn, long micros) {
         recordBoundary(lsn, micros);
+        tables.revertibleDdl.recordTransaction(xid);
         if (!includesTransaction(checked, xid)) {
             uncheckedXids.add(xid);
             isCheckDue = true;
@@ -135,6 +136,7 @@ final class SchemaWatcher {
 
     /** Records that the stream has reached a commit or a heartbeat. The caller holds the lock. */
     void recordBoundary(long lsn, long micros) {
+        tables.revertibleDdl.recordBoundary(lsn, micros);
         isCheckDue |= checked == null || !checked.publication.version().followsBoundary(lsn, micros);
     }
 
@@ -152,7 +154,7 @@ final class SchemaWatcher {
                 TransientMemberDetector.Detection detection = detections.remove();
                 tables.guardParents(detection.parentOids(), detection.untilMicros());
             }
-            tables.setRemovedLinkCount(publication.version().removedLinkCount());
+            tables.revertibleDdl.prepareBatch();
         } catch (SQLException | InterruptedException | RuntimeException failure) {
             scope.endScope(failure);
             throw new CancellationException("the session has ended with the failure of a catalog reading");
@@ -179,7 +181,7 @@ final class SchemaWatcher {
 
     /** Follows any change to the mirrored tables, and all DDL up to the stream's position. The caller holds the lock. */
     void followDefinitions() throws SQLException, InterruptedException {
-        applyReading(checkCatalog(0));
+        applyReading(checkCatalog(0), false);
     }
 
     /** Follows any change to the mirrored tables or to the mappings. The caller holds the lock. */
@@ -188,7 +190,7 @@ final class SchemaWatcher {
                 && (tables.needsReconciliation()
                         || context.catalogs().getCatalog().definitionVersion() != appliedCatalogVersion)) {
             guardBatch();
-            applyReading(applied);
+            applyReading(applied, false);
         }
     }
 
@@ -261,7 +263,12 @@ final class SchemaWatcher {
         }
     }
 
-    private void applyReading(Reading reading) throws SQLException {
+    /** Returns whether the mappings include all DDL that the session has streamed. */
+    private boolean isAheadOfStream() {
+        return applied == null || (checked != null && applied.number == checked.number && !isCheckDue);
+    }
+
+    private void applyReading(Reading reading, boolean isAhead) throws SQLException {
         if (applied != null && applied.number > reading.number) {
             return;
         }
@@ -277,6 +284,9 @@ final class SchemaWatcher {
         if (applied == null || !applied.publication.tables().equals(reading.publication.tables())) {
             changeLsn = readLsn();
         }
+        if (isAhead && applied != null && !isUnchanged) {
+            tables.revertibleDdl.beginDdl(applied.publication.version());
+        }
         applied = reading;
         if (checked == null || checked.number <= reading.number) {
             checked = reading;
@@ -286,7 +296,7 @@ final class SchemaWatcher {
         if (isUnchanged) {
             return;
         }
-        tables.reconcileTables(reading.publication, measureMembers(reading.publication), isStreamCurrent);
+        tables.reconcileTables(reading.publication, measureMembers(reading.publication), isStreamCurrent, isAhead);
     }
 
     /** ATTACH PARTITION adds rows without sending them, and TRUNCATE can remove them so. A file without a page has none. */

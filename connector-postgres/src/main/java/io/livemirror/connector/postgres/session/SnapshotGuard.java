@@ -84,7 +84,7 @@ final class SnapshotGuard {
         raiseValidFrom(editor, remainingIds, micros);
     }
 
-    private TableOrigin.Builder editOrigin(Catalog catalog, int tableId) {
+    TableOrigin.Builder editOrigin(Catalog catalog, int tableId) {
         SourceDefinition source = catalog.sources().get(context.sourceId());
         if (source != null && source.finished()) {
             throw new CancellationException("the source is finished");

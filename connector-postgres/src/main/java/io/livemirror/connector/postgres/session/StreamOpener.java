@@ -1,9 +1,11 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.AffectedTables;
+import io.livemirror.connector.postgres.schema.DivergedMappings;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.schema.TableMapping;
@@ -109,6 +111,7 @@ final class StreamOpener {
             }
             replication.close();
         }
+        long savedMicros = log.getTimestamp();
         Map<String, TableMapping> mappings = new TreeMap<>();
         if (state != null) {
             discardRows(state, saved.stateId());
@@ -125,6 +128,8 @@ final class StreamOpener {
         ServerIdentity newIdentity = ServerIdentity.read(replication, slot);
         if (state != null && !state.identity().systemId().equals(newIdentity.systemId())) {
             discardOids(mappings);
+        } else if (state != null && mayHaveLostDdl(replication, state, newIdentity, saved.offset(), savedMicros)) {
+            DivergedMappings.forgetUnprovenNumbers(mappings, reader.readPublication());
         }
         state = new MappingState(newIdentity, mappings);
         SenderPosition position = new SenderPosition(startLsn, context.store().writeState(state, saved.stateId()));
@@ -132,6 +137,23 @@ final class StreamOpener {
             emptyUnmappedTables(mappings);
         }
         return new Start(startStream(replication, startLsn), position, state, state.identity(), reader);
+    }
+
+    /** Returns whether the server can lack DDL that {@code state} has. {@code savedMicros} is the watermark before the reload. */
+    private boolean mayHaveLostDdl(
+            SourceConnection replication, MappingState state, ServerIdentity identity, long savedLsn, long savedMicros)
+            throws SQLException {
+        if (savedLsn == NO_LSN) {
+            return true;
+        }
+        if (identity.timeline() == state.identity().timeline()) {
+            return ServerIdentity.readStartMicros(control) > savedMicros;
+        }
+        Catalog catalog = context.catalogs().getCatalog();
+        SnapshotGuard guard = new SnapshotGuard(context);
+        return !state.identity().hasTimelineThrough(replication, savedLsn)
+                || state.tables().values().stream()
+                        .anyMatch(mapping -> guard.getLatestChangeMicros(catalog, mapping.tableId()) > savedMicros + 1);
     }
 
     /**

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to load one table while the stream continues (journal/postgres-connector.md).
@@ -44,8 +45,8 @@ final class TableLoad {
     private final FollowedTable table;
     private final PublishedTable source;
     private final TableMapping mapping;
-    private final boolean isChunked;
-    private final List<String> savedKey;
+    private volatile boolean isChunked;
+    private final @Nullable LoadedPrefix savedPrefix;
     private final AtomicLong chunkRowCount = new AtomicLong();
     private final String publicationName;
     private final TableSchema schema;
@@ -55,6 +56,7 @@ final class TableLoad {
     private volatile String phase = "waiting for the source's running transactions";
     private long drainedWrittenCount;
     private boolean isComplete;
+    private List<List<String>> repeatedKeys;
 
     /** The caller holds the lock, and makes this the table's load. */
     TableLoad(
@@ -71,11 +73,11 @@ final class TableLoad {
         this.publicationName = publicationName;
         source = table.mapping.source();
         mapping = table.mapping;
-        savedKey = table.prefix == null ? List.of() : table.prefix.lastKey;
+        savedPrefix = table.prefix;
+        repeatedKeys = RowCompleter.listNextKeys(table.incompleteKeys);
         isChunked = table.prefix != null
                 || ((table.isInterrupted || tables.isResumingLoad())
                         && !table.requiresWholeLoad
-                        && KeyOrder.isSupported(source)
                         && context.hasFeatureLevel2());
         schema = Objects.requireNonNull(table.schema);
         spool = new ChangeSpool(context.spoolDirectory());
@@ -122,6 +124,7 @@ final class TableLoad {
         long snapshotLsn;
         try (SourceConnection connection =
                 scope.addResource(context.connections().connect(Purpose.BULK))) {
+            isChunked = isChunked && (savedPrefix != null || KeyOrder.isSupported(connection, source));
             String lastXid = connection.queryText("SELECT pg_current_xact_id()");
             while (!connection
                     .queryText("SELECT (pg_snapshot_xmin(pg_current_snapshot()) > ?::xid8)::text", lastXid)
@@ -171,7 +174,7 @@ final class TableLoad {
 
     private void copyChunks(SourceConnection connection) throws SQLException, IOException, InterruptedException {
         phase = "copying in chunks";
-        ChunkCopier chunks = new ChunkCopier(context, mapping, schema, connection, savedKey);
+        ChunkCopier chunks = new ChunkCopier(context, mapping, schema, connection, savedPrefix, table.incompleteKeys);
         long startNanos = System.nanoTime();
         while (!isComplete) {
             scope.sleepNanos(startNanos + context.options().computeLoadNanos(chunkRowCount.get()) - System.nanoTime());
@@ -180,7 +183,7 @@ final class TableLoad {
             }
             XidSnapshot snapshot = beginSnapshot(connection);
             long snapshotLsn = readLsn(connection);
-            chunkRowCount.addAndGet(chunks.readChunk());
+            chunkRowCount.addAndGet(chunks.readChunk(repeatedKeys));
             connection.execute("ROLLBACK");
             while (tables.log.getPosition().offset() < snapshotLsn) {
                 scope.sleepNanos(POLL_NANOS);
@@ -188,7 +191,8 @@ final class TableLoad {
             tables.log.waitForLoadCapacity();
             runLocked(() -> {
                 chunks.applyChunk(snapshot, spool, tables.log.getTransaction());
-                if (chunks.getLastKey().isEmpty()) {
+                repeatedKeys = RowCompleter.listNextKeys(table.incompleteKeys);
+                if (chunks.getLastKey().isEmpty() && repeatedKeys.isEmpty()) {
                     tables.completeLoad(table, schema);
                     isComplete = true;
                 } else {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param startMicros the source's time before the snapshot
  * @param endMicros the source's time after the snapshot
  * @param lsn a WAL position after the snapshot, or 0 on a standby
- * @param removedLinkCount the deleted rows of {@code pg_inherits} in the server's statistics, which lag by up to 10 s
+ * @param hasDictionaries whether users have created a text search dictionary; only then is {@code pg_ts_dict} read
  */
 public record CatalogVersion(
         XidSnapshot snapshot,
@@ -22,7 +22,7 @@ public record CatalogVersion(
         long startMicros,
         long endMicros,
         long lsn,
-        long removedLinkCount) {
+        boolean hasDictionaries) {
     private static final String TEMPORARY_TABLES = "(SELECT oid FROM temporary_tables)";
     private static final String TEMPORARY_SCHEMAS = "(SELECT oid FROM temporary_schemas)";
 
@@ -43,8 +43,11 @@ public record CatalogVersion(
                     "pg_publication",
                     "pg_publication_rel",
                     "pg_publication_namespace")
-            .map(rows -> "(SELECT sum(hashtextextended(xmin::text, 0)) FROM " + rows + ")")
-            .collect(Collectors.joining(", ", """
+            .map(CatalogVersion::formatChecksum)
+            .collect(
+                    Collectors.joining(
+                            ", ",
+                            """
                     WITH temporary_tables AS (SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence = 't'),
                          temporary_schemas AS (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'))
                     SELECT pg_current_snapshot(), (extract(epoch FROM now()) * 1000000)::int8,
@@ -53,26 +56,35 @@ public record CatalogVersion(
                            pg_conf_load_time(),
                            CASE WHEN pg_current_snapshot()::text = ? THEN ? ELSE
                                concat_ws(' ', (SELECT sum(hashtext(oid || rolname::text)) FROM pg_roles),
-                    """, ") END, pg_stat_get_tuples_deleted('pg_inherits'::regclass)"));
+                    """,
+                            "%s) END, EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_ts_dict'::regclass AND objid >= 16384)"));
+
+    private static final String QUERY_WITHOUT_DICTIONARIES = QUERY.formatted("");
+    private static final String QUERY_WITH_DICTIONARIES = QUERY.formatted(", " + formatChecksum("pg_ts_dict"));
 
     public static CatalogVersion read(SourceConnection connection) throws SQLException {
-        return read(connection, "", "");
+        return read(connection, "", "", false);
     }
 
     /** Returns the current version. The server reads no catalog row if no transaction has ended since this one. */
     CatalogVersion readNext(SourceConnection connection) throws SQLException {
-        return read(connection, snapshotText, checksum);
+        return read(connection, snapshotText, checksum, hasDictionaries);
     }
 
     boolean hasSameCatalog(CatalogVersion other) {
         return checksum.equals(other.checksum) && settingsVersion.equals(other.settingsVersion);
     }
 
-    private static CatalogVersion read(SourceConnection connection, String knownSnapshot, String knownChecksum)
+    private static String formatChecksum(String rows) {
+        return "(SELECT sum(hashtextextended(xmin::text, 0)) FROM " + rows + ")";
+    }
+
+    private static CatalogVersion read(
+            SourceConnection connection, String knownSnapshot, String knownChecksum, boolean readsDictionaries)
             throws SQLException {
-        return connection
+        CatalogVersion version = connection
                 .queryRows(
-                        QUERY,
+                        readsDictionaries ? QUERY_WITH_DICTIONARIES : QUERY_WITHOUT_DICTIONARIES,
                         row -> new CatalogVersion(
                                 XidSnapshot.parse(row.getString(1)),
                                 row.getString(1),
@@ -81,10 +93,11 @@ public record CatalogVersion(
                                 row.getLong(2),
                                 row.getLong(3),
                                 ReplicationSlot.parseLsn(row.getString(4)),
-                                row.getLong(7)),
+                                row.getBoolean(7)),
                         knownSnapshot,
                         knownChecksum)
                 .getFirst();
+        return version.hasDictionaries && !readsDictionaries ? read(connection, "", "", true) : version;
     }
 
     /** Returns whether the snapshot follows the commit or the heartbeat at {@code boundaryLsn} with the time {@code micros}. */

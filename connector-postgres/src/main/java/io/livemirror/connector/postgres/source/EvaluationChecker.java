@@ -30,10 +30,14 @@ public final class EvaluationChecker {
                     + "|(clock|statement|transaction)_timestamp|random|uuid_generate|uuidv\\d|\\m(pg_(?!catalog)|inet_client_|txid_)|(next|curr|last)val"
                     + "|\\m(from|join)\\s+\"?\\w+\"?\\.|to_(char|number|date|timestamp).*(\\mTM|[09][DGLS]|[LS][09])";
 
-    /** A body in a string has no recorded dependencies, so each function whose name it contains counts as called. */
+    /**
+     * A body in a string has no recorded dependencies, so each function whose name it contains counts as called. Compiled
+     * code is judged by the declaration that the server or an extension gave it, because anyone's own can be falsely
+     * IMMUTABLE. That of unaccent often is, and depends only on a dictionary.
+     */
     private static final String FUNCTIONS_QUERY = """
             WITH RECURSIVE function AS (
-                SELECT oid, proname, prolang, xmin AS row_version, concat(prosrc, pg_get_function_sqlbody(oid)) AS body FROM pg_proc WHERE oid >= 16384),
+                SELECT oid, proname, prolang, probin, prosrc, xmin AS row_version, concat(prosrc, pg_get_function_sqlbody(oid)) AS body FROM pg_proc WHERE oid >= 16384),
             called AS (
                 SELECT coalesce(o.oprcode::oid, d.refobjid) AS oid FROM pg_attrdef f
                 JOIN pg_depend d ON d.classid = 'pg_attrdef'::regclass AND d.objid = f.oid AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
@@ -44,7 +48,14 @@ public final class EvaluationChecker {
             SELECT (NOT EXISTS (
                 SELECT FROM called JOIN function f USING (oid) JOIN pg_language l ON l.oid = f.prolang
                 WHERE age(f.row_version) BETWEEN 0 AND age(?::text::xid)
-                   OR CASE WHEN l.lanname IN ('sql', 'plpgsql') THEN f.body ~* ? ELSE l.lanname NOT IN ('c', 'internal') END))::text""";
+                   OR CASE WHEN l.lanname IN ('sql', 'plpgsql') THEN f.body ~* ?
+                      ELSE l.lanname NOT IN ('c', 'internal') OR (f.prosrc <> 'unaccent_dict' AND NOT EXISTS (
+                          SELECT FROM pg_proc o
+                          LEFT JOIN pg_depend d ON d.classid = 'pg_proc'::regclass AND d.objid = o.oid AND d.deptype = 'e'
+                          LEFT JOIN pg_extension e ON e.oid = d.refobjid
+                          WHERE o.prolang = f.prolang AND o.prosrc = f.prosrc AND o.probin IS NOT DISTINCT FROM f.probin
+                            AND CASE WHEN o.oid < 16384 THEN o.provolatile = 'i' OR (o.provolatile = 's' AND o.proname !~* ?)
+                                     ELSE o.provolatile = 'i' AND o.xmin IN (d.xmin, e.xmin) END)) END))::text""";
 
     private EvaluationChecker() {}
 
@@ -52,7 +63,12 @@ public final class EvaluationChecker {
     public static boolean hasRepeatableFunctions(SourceConnection connection, int tableOid, int columnNumber, int xid)
             throws SQLException {
         return Boolean.parseBoolean(connection.queryText(
-                FUNCTIONS_QUERY, tableOid, columnNumber, Integer.toUnsignedString(xid), SESSION_STATE_PATTERN));
+                FUNCTIONS_QUERY,
+                tableOid,
+                columnNumber,
+                Integer.toUnsignedString(xid),
+                SESSION_STATE_PATTERN,
+                SESSION_STATE_PATTERN));
     }
 
     /** Returns whether {@code query} has the same rows under other settings, in the open REPEATABLE READ transaction. */

@@ -2,7 +2,6 @@ package io.livemirror.connector.postgres.source;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.core.type.TypeKind;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,43 +13,92 @@ import java.util.stream.IntStream;
 
 /** The order of a table's keys on the source, which only the server can evaluate. A key is the texts of its columns. */
 public final class KeyOrder {
-    /** A domain is replaced by its base type, so that no CHECK runs. */
+    /** A domain is replaced by its base type, so that no CHECK runs. The operators are those of the default operator class, as in ORDER BY. */
     private static final String CAST_QUERY = """
             WITH RECURSIVE typed AS (
                 SELECT atttypid AS type_oid, attcollation FROM pg_attribute WHERE attrelid = ?::int4::oid AND attnum = ?
                 UNION ALL
                 SELECT typbasetype, attcollation FROM typed JOIN pg_type y ON y.oid = type_oid AND y.typtype = 'd')
-            SELECT '::' || format_type(type_oid, -1) || CASE WHEN attcollation = 0 THEN '' ELSE ' COLLATE ' || attcollation::regcollation END
+            SELECT '::' || format_type(type_oid, -1) || CASE WHEN attcollation = 0 THEN '' ELSE ' COLLATE ' || attcollation::regcollation END,
+                   coalesce((SELECT o.oprnamespace FROM pg_opclass c JOIN pg_am m ON m.oid = c.opcmethod AND m.amname = 'btree'
+                             JOIN pg_amop a ON a.amopfamily = c.opcfamily AND a.amoplefttype = type_oid AND a.amoprighttype = type_oid
+                             JOIN pg_operator o ON o.oid = a.amopopr AND o.oprname = '>'
+                             WHERE c.opcdefault AND c.opcintype = type_oid), 'pg_catalog'::regnamespace)::regnamespace::text
             FROM typed JOIN pg_type y ON y.oid = type_oid AND y.typtype <> 'd'""";
+
+    /** Tests for a type in a key whose input runs a CHECK that can fail or that another role controls, that needs a schema's privilege, or that lacks the usual operators. */
+    private static final String SUPPORT_QUERY = """
+            WITH RECURSIVE contained AS (
+                SELECT atttypid AS oid, false AS is_nested FROM pg_attribute WHERE attrelid = ?::int4::oid AND attnum = ?
+                UNION
+                SELECT part.oid, is_nested OR t.typtype <> 'd' FROM contained JOIN pg_type t ON t.oid = contained.oid CROSS JOIN LATERAL (
+                    SELECT t.typelem UNION ALL SELECT t.typbasetype
+                    UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = t.typrelid AND f.attnum > 0
+                    UNION ALL SELECT r.rngsubtype FROM pg_range r WHERE t.oid IN (r.rngtypid, r.rngmultitypid)) part(oid))
+            SELECT EXISTS (
+                SELECT FROM contained JOIN pg_type t USING (oid) JOIN pg_roles r ON r.oid = t.typowner
+                WHERE CASE WHEN is_nested THEN EXISTS (
+                               SELECT FROM pg_constraint WHERE contypid = t.oid AND NOT (convalidated AND (r.rolsuper OR r.rolname = current_user)))
+                           ELSE t.typtype <> 'd' AND (NOT has_schema_privilege(t.typnamespace, 'USAGE')
+                               OR (t.oid >= 16384 AND t.typtype = 'b' AND t.typelem = 0
+                                   AND NOT EXISTS (SELECT FROM pg_operator WHERE oprname = '>' AND oprleft = t.oid AND oprright = t.oid))) END)::text""";
 
     /** The keys above {@code lowerKey}, up to and including {@code upperKey}. An empty list is no bound. */
     public record Range(List<String> lowerKey, List<String> upperKey) {}
 
     private final List<String> columnNames;
     private final List<String> casts = new ArrayList<>();
+    private final List<String> operatorSchemas = new ArrayList<>();
 
     public KeyOrder(SourceConnection connection, PublishedTable table) throws SQLException {
         columnNames = table.keyNames().stream().map(SourceConnection::quoteName).toList();
         for (PublishedColumn column : table.listKeyColumns()) {
-            casts.addAll(connection.queryRows(CAST_QUERY, row -> row.getString(1), table.oid(), column.number()));
+            connection.queryRows(
+                    CAST_QUERY,
+                    row -> casts.add(row.getString(1)) && operatorSchemas.add(row.getString(2)),
+                    table.oid(),
+                    column.number());
         }
         if (casts.size() != columnNames.size()) {
             throw new LivemirrorException(SqlState.SERIALIZATION_FAILURE, "a key column was dropped during its load");
         }
     }
 
-    /** Returns whether the key is unique in the whole table, and the operators of pg_catalog compare it. */
-    public static boolean isSupported(PublishedTable table) {
-        return !table.hierarchy().hasMemberKeys()
-                && table.listKeyColumns().stream()
-                        .noneMatch(column -> Set.of(TypeKind.OPAQUE, TypeKind.CITEXT, TypeKind.ARRAY)
-                                .contains(column.type().kind()));
+    /** Returns whether the connection can turn the text of each key back into its value. */
+    public static boolean isSupported(SourceConnection connection, PublishedTable table) throws SQLException {
+        for (PublishedColumn column : table.listKeyColumns()) {
+            if (ObjectNames.hasNames(table, column.number())
+                    || Boolean.parseBoolean(connection.queryText(SUPPORT_QUERY, table.oid(), column.number()))) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    /** Returns the clauses after {@code WHERE} that select the first {@code rowCount} rows above {@code lowerKey}. */
-    public String formatNextRows(List<String> lowerKey, int rowCount) {
-        return "%s ORDER BY %s LIMIT %d"
-                .formatted(formatCondition(new Range(lowerKey, List.of())), formatCasts(columnNames), rowCount);
+    /** Returns the conditions of the index ranges that have the keys above {@code lowerKey}, in their order. */
+    public List<String> listHigherRanges(List<String> lowerKey) {
+        if (lowerKey.isEmpty()) {
+            return List.of("true");
+        }
+        // A row comparison takes all its operators from one schema.
+        if (operatorSchemas.stream().distinct().count() == 1) {
+            return List.of(formatComparison(">", lowerKey, 0, casts.size()));
+        }
+        return IntStream.range(0, casts.size())
+                .mapToObj(index ->
+                        formatEquality(lowerKey, index) + " AND " + formatComparison(">", lowerKey, index, index + 1))
+                .toList()
+                .reversed();
+    }
+
+    /** Returns the clauses that select the first {@code rowCount} rows, and those of other members with the last one's key. */
+    public String formatLimit(int rowCount) {
+        return " ORDER BY %s FETCH FIRST %d ROWS WITH TIES"
+                .formatted(formatCasts(columnNames, 0, casts.size()), rowCount);
+    }
+
+    public String formatEquality(List<String> key) {
+        return formatEquality(key, casts.size());
     }
 
     /** Returns, for each of {@code keys}, whether it is in {@code range}. */
@@ -72,23 +120,30 @@ public final class KeyOrder {
     }
 
     private String formatCondition(Range range) {
-        return formatComparison(">", range.lowerKey) + " AND " + formatComparison("<=", range.upperKey);
+        return "(%s) AND NOT (%s)"
+                .formatted(
+                        String.join(" OR ", listHigherRanges(range.lowerKey)),
+                        range.upperKey.isEmpty() ? "false" : String.join(" OR ", listHigherRanges(range.upperKey)));
     }
 
-    private String formatComparison(String operator, List<String> key) {
-        return key.isEmpty()
-                ? "true"
-                : "(%s) %s (%s)"
-                        .formatted(
-                                formatCasts(columnNames),
-                                operator,
-                                formatCasts(key.stream()
-                                        .map(SourceConnection::quoteLiteral)
-                                        .toList()));
+    private String formatEquality(List<String> key, int columnCount) {
+        return IntStream.range(0, columnCount)
+                .mapToObj(index -> " AND " + formatComparison("=", key, index, index + 1))
+                .collect(Collectors.joining("", "true", ""));
     }
 
-    private String formatCasts(List<String> values) {
-        return IntStream.range(0, casts.size())
+    private String formatComparison(String operator, List<String> key, int fromIndex, int toIndex) {
+        return "(%s) OPERATOR(%s.%s) (%s)"
+                .formatted(
+                        formatCasts(columnNames, fromIndex, toIndex),
+                        operatorSchemas.get(fromIndex),
+                        operator,
+                        formatCasts(
+                                key.stream().map(SourceConnection::quoteLiteral).toList(), fromIndex, toIndex));
+    }
+
+    private String formatCasts(List<String> values, int fromIndex, int toIndex) {
+        return IntStream.range(fromIndex, toIndex)
                 .mapToObj(index -> values.get(index) + casts.get(index))
                 .collect(Collectors.joining(", "));
     }

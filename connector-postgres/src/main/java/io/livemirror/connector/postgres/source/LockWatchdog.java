@@ -88,19 +88,20 @@ public final class LockWatchdog implements AutoCloseable {
         }
     }
 
-    /** The sleep depends on the previous row, so that each row reads the locks again. It is short at first, like most reads. */
+    /** The sleep depends on the previous row, so that each row reads the locks again. It is short at first, like most reads. The snapshot of this query can block a statement too. */
     private void runQuery(boolean pollsOnServer) throws SQLException {
         connection.execute("""
-            WITH RECURSIVE poll(number, guarded_pids, waiting_pids) AS (
-                SELECT 0, '{}'::int[], '{}'::int[] FROM pg_advisory_xact_lock_shared(%1$d, %2$d + 1)
+            WITH RECURSIVE poll(number, guarded_pids, own_pids, waiting_pids) AS (
+                SELECT 0, '{}'::int[], '{}'::int[], '{}'::int[] FROM pg_advisory_xact_lock_shared(%1$d, %2$d + 1)
                 UNION ALL
                 SELECT number + 1, reading.* FROM poll, LATERAL (
                     SELECT array_agg((l).pid) FILTER (WHERE (l).locktype = 'advisory' AND (l).classid = %1$d AND (l).objid = %2$d),
+                           array_agg((l).pid) FILTER (WHERE (l).locktype = 'advisory' AND (l).classid = %1$d AND (l).objid IN (%2$d, %2$d + 1)),
                            array_agg((l).pid) FILTER (WHERE (l).waitstart < clock_timestamp() - interval '1 s')
                     FROM (SELECT pg_lock_status() AS l %3$s OFFSET 0) locks) reading
                 WHERE guarded_pids IS NOT NULL AND (%4$b OR number = 0))
             SELECT count((SELECT count(pg_terminate_backend(pid)) FROM unnest(guarded_pids) pid)) FROM poll
-            WHERE EXISTS (SELECT FROM unnest(waiting_pids) pid WHERE pg_blocking_pids(pid) && guarded_pids)""".formatted(
+            WHERE EXISTS (SELECT FROM unnest(waiting_pids) pid WHERE pg_blocking_pids(pid) && own_pids)""".formatted(
                 ownerKey, readKey, pollsOnServer ? "FROM pg_sleep(least(number * 0.005, 0.5))" : "", pollsOnServer));
     }
 }

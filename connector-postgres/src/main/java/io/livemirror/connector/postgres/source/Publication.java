@@ -7,6 +7,7 @@ import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +155,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                             UNION ALL SELECT 'role', oid, rolname::text FROM pg_roles
                             UNION ALL SELECT 'oper', oid, oid::regoperator::text FROM pg_operator
                             UNION ALL SELECT 'collation', oid, oid::regcollation::text FROM pg_collation
+                            UNION ALL SELECT 'dictionary', objid, objid::regdictionary::text FROM pg_depend WHERE classid = 'pg_ts_dict'::regclass
                             UNION ALL SELECT 'config', oid, oid::regconfig::text FROM pg_ts_config) named(kind, oid, name)
                         WHERE oid >= 16384 AND EXISTS (TABLE naming) AND (SELECT string_agg(typname, ' ') FROM naming) ~ kind) END AS versions
             FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' WHERE %s ORDER BY 1, 2""".formatted(ObjectNames.SET_SEARCH_PATH);
@@ -241,6 +243,14 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
 
     public boolean hasSameTables(Publication other) {
         return tables.equals(other.tables) && partitions.equals(other.partitions);
+    }
+
+    /** Returns the distinct OIDs of the tables and their members. */
+    long[] listRelationOids() {
+        return tables.stream()
+                .flatMapToLong(table -> Arrays.stream(table.listRelationOids()))
+                .distinct()
+                .toArray();
     }
 
     /** Returns whether the relation {@code oid} is one of the tables, or a member of one. */

@@ -30,6 +30,11 @@ public record PublishedColumn(
     public static final PublishedColumn TABLE_OID =
             new PublishedColumn(-6, "tableoid", 26, -1, DataType.BIGINT, null, "", List.of(), false);
 
+    PublishedColumn withNumber(int newNumber) {
+        return new PublishedColumn(
+                newNumber, name, typeOid, typeModifier, type, missingValue, rowVersion, enumLabels, isComputed);
+    }
+
     public static RowShape createShape(List<PublishedColumn> columns) {
         return new RowShape(columns.stream()
                 .map(column -> new RowShape.Column(column.name, column.typeOid, column.typeModifier))

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +55,18 @@ public record PublishedTable(
     }
 
     public PublishedTable withOid(int newOid) {
+        return withNumbers(newOid, IntUnaryOperator.identity());
+    }
+
+    public PublishedTable withNumbers(int newOid, IntUnaryOperator columnNumbers) {
         return new PublishedTable(
                 newOid,
                 schemaName,
                 name,
                 isPartitioned,
-                columns,
+                columns.stream()
+                        .map(column -> column.withNumber(columnNumbers.applyAsInt(column.number())))
+                        .toList(),
                 keyNames,
                 keyProblem,
                 rowFilterOid,

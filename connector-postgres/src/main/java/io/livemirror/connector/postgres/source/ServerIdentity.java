@@ -51,12 +51,16 @@ public record ServerIdentity(String systemId, int timeline, int slotGeneration) 
 
     /** Fails if the server left this timeline before {@code savedLsn}. It is the check for a position without a fingerprint. */
     public void requireTimeline(SourceConnection replication, long savedLsn) throws SQLException {
-        int currentTimeline = readStatus(replication).timeline;
-        if (currentTimeline < timeline
-                || (currentTimeline > timeline && findTimelineEnd(replication, currentTimeline) < savedLsn)) {
+        if (!hasTimelineThrough(replication, savedLsn)) {
             throw createDivergence("it left timeline %d before %s, which the mirror has applied"
                     .formatted(timeline, ReplicationSlot.formatLsn(savedLsn)));
         }
+    }
+
+    public boolean hasTimelineThrough(SourceConnection replication, long lsn) throws SQLException {
+        int currentTimeline = readStatus(replication).timeline;
+        return currentTimeline == timeline
+                || (currentTimeline > timeline && findTimelineEnd(replication, currentTimeline) >= lsn);
     }
 
     /** A history file has a line for each ancestor: its number, the position at which it was left, and a reason. */

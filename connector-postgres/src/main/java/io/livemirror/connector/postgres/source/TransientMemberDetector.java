@@ -2,10 +2,9 @@ package io.livemirror.connector.postgres.source;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +12,6 @@ import org.jspecify.annotations.Nullable;
  * Their own catalog rows show nothing of it (journal/b6-transient-partition.md). One thread at a time uses it.
  */
 public final class TransientMemberDetector {
-    /** Above the interval of the periodic readings, so only a mirror that was stopped or blocked has such a gap. */
-    private static final long MIN_GAP_MICROS = 1_000_000;
-
-    private static final long MAX_STATISTICS_LAG_MICROS = 11_000_000;
-
     /** ANALYZE resets {@code relhassubclass}, with a new row version. The slot's horizon precedes all DDL that the stream has not passed. */
     private static final String PARENTS = """
             WITH horizon AS (SELECT age(catalog_xmin) AS max_age FROM pg_replication_slots WHERE slot_name = ?),
@@ -51,57 +45,78 @@ public final class TransientMemberDetector {
     private final String slotName;
     private Set<Trace> knownTraces = Set.of();
     private @Nullable CatalogVersion previous;
-    private @Nullable Long removedLinkCount;
-    private long gapEndMicros;
+    private final DroppedMemberFinder droppedMembers = new DroppedMemberFinder();
 
-    /** {@code removedLinkCount} is that of the previous session's last reading, if it is known. */
-    public TransientMemberDetector(String slotName, @Nullable Long removedLinkCount) {
+    public TransientMemberDetector(String slotName) {
         this.slotName = slotName;
-        this.removedLinkCount = removedLinkCount;
     }
 
     /** Takes each of a session's readings in order. */
     public List<Detection> detectMembers(SourceConnection connection, Publication publication) throws SQLException {
         CatalogVersion version = publication.version();
         List<Detection> detections = new ArrayList<>();
-        if (previous == null || version.endMicros() - previous.endMicros() > MIN_GAP_MICROS) {
-            gapEndMicros = version.endMicros();
-        }
-        // A member that was dropped leaves only this count, which names no parent.
-        if (removedLinkCount != null
-                && removedLinkCount != version.removedLinkCount()
-                && version.startMicros() - gapEndMicros < MAX_STATISTICS_LAG_MICROS) {
-            detections.add(new Detection(readPossibleParents(connection, publication), gapEndMicros));
-        }
-        if (previous == null || !version.hasSameCatalog(previous)) {
+        boolean hasNewCatalog = previous == null || !version.hasSameCatalog(previous);
+        if (hasNewCatalog) {
             Set<Trace> traces = Set.copyOf(connection.queryRows(
                     TRACES_QUERY,
                     row -> new Trace(row.getLong(1), row.getLong(2), row.getLong(3)),
                     slotName,
-                    listOids(publication)));
-            Set<Long> oids = traces.stream()
-                    .filter(trace -> !knownTraces.contains(trace))
-                    .map(Trace::parentOid)
-                    .collect(Collectors.toSet());
+                    publication.listRelationOids()));
+            Set<Long> oids = confirmParents(
+                    connection,
+                    traces.stream()
+                            .filter(trace -> !knownTraces.contains(trace))
+                            .toList());
             if (!oids.isEmpty()) {
                 detections.add(new Detection(oids, HeartbeatEmitter.readClockMicros(connection)));
             }
             knownTraces = traces;
         }
+        if (previous == null || !version.snapshot().equals(previous.snapshot())) {
+            Set<Long> oids = droppedMembers.findParents(connection, publication, hasNewCatalog);
+            if (!oids.isEmpty()) {
+                detections.add(new Detection(oids, HeartbeatEmitter.readClockMicros(connection)));
+            }
+        }
         previous = version;
-        removedLinkCount = version.removedLinkCount();
         return detections;
+    }
+
+    /** Other DDL leaves the same traces, but removes no link of the member or of the parent. */
+    private static Set<Long> confirmParents(SourceConnection connection, List<Trace> traces) throws SQLException {
+        if (!traces.isEmpty()) {
+            InheritanceIndexes.skipObsoleteRows(connection);
+        }
+        Set<Long> memberOids =
+                filterUnlinkedOids(connection, "inhrelid", traces.stream().map(Trace::memberOid));
+        return filterUnlinkedOids(
+                connection,
+                "inhparent",
+                traces.stream()
+                        .filter(trace -> memberOids.contains(trace.memberOid))
+                        .map(Trace::parentOid));
+    }
+
+    private static Set<Long> filterUnlinkedOids(SourceConnection connection, String columnName, Stream<Long> oids)
+            throws SQLException {
+        return InheritanceIndexes.countLinks(
+                        connection,
+                        columnName,
+                        oids.mapToLong(Long::longValue).distinct().toArray())
+                .keySet();
     }
 
     /** Returns the published relations that can have had a partition or a child since the stream's position. */
     public Set<Long> readPossibleParents(SourceConnection connection, Publication publication) throws SQLException {
-        return Set.copyOf(connection.queryRows(
-                PARENTS + "SELECT oid::int8 FROM parent", row -> row.getLong(1), slotName, listOids(publication)));
-    }
-
-    private static long[] listOids(Publication publication) {
-        return publication.tables().stream()
-                .flatMapToLong(table -> Arrays.stream(table.listRelationOids()))
-                .toArray();
+        return filterUnlinkedOids(
+                connection,
+                "inhparent",
+                connection
+                        .queryRows(
+                                PARENTS + "SELECT oid::int8 FROM parent",
+                                row -> row.getLong(1),
+                                slotName,
+                                publication.listRelationOids())
+                        .stream());
     }
 }

@@ -1,0 +1,137 @@
+package io.livemirror.connector.postgres.session;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.RowMask;
+import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.connector.postgres.source.CatalogVersion;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.definition.ddl.TypeWidening;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maintains {@link TableOrigin#revertMicros} for DDL that was read ahead of the stream. The entries are removed before the
+ * first batch that can have the DDL's transaction or one of its effects (journal/h7-forced-finish.md). Callers hold the lock.
+ */
+final class RevertibleDdl {
+    private final ConnectorContext context;
+
+    /** A reading before the DDL that includes all streamed transactions, or null if the next batch ends the entries. */
+    private @Nullable CatalogVersion precedingVersion;
+
+    private long checkedCatalogVersion = -1;
+    private boolean hasEntries;
+
+    RevertibleDdl(ConnectorContext context) {
+        this.context = context;
+    }
+
+    /** Prepares for DDL that {@code version} lacks, and that the stream has not reached. */
+    void beginDdl(CatalogVersion version) {
+        if (!hasEntries()) {
+            precedingVersion = version;
+        }
+    }
+
+    /**
+     * Updates the entries after a reconciliation has edited {@code before}. It adds some only if {@code isAhead}, and for
+     * the tables that were valid at the source's watermark {@code micros}.
+     */
+    void updateEntries(CatalogEditor editor, Catalog before, boolean isAhead, long micros) {
+        Catalog after = editor.getCatalog();
+        int sourceId = context.sourceId();
+        after.bindings().origins().forEach((tableId, origin) -> {
+            TableOrigin old = before.bindings().getOrigin(tableId);
+            if (origin.equals(old)) {
+                return;
+            }
+            // The snapshots that needed a mask which the edit has ended or discarded stay invalid.
+            List<RowMask> endedMasks = old.masks().stream()
+                    .filter(mask ->
+                            mask.sourceId() == sourceId && !origin.masks().contains(mask))
+                    .toList();
+            long oldMicros = endedMasks.stream()
+                    .mapToLong(RowMask::untilMicros)
+                    .reduce(old.validFromMicros().getOrDefault(sourceId, Long.MIN_VALUE), Math::max);
+            TableOrigin.Builder builder = new TableOrigin.Builder(origin, after);
+            if (!keepsStoredRows(before, after, tableId)
+                    || (builder.revertMicros.containsKey(sourceId) && !endedMasks.isEmpty())) {
+                builder.revertMicros.remove(sourceId);
+            } else if (isAhead
+                    && after.features().hasLevel2()
+                    && oldMicros <= micros
+                    && origin.validFromMicros().getOrDefault(sourceId, Long.MIN_VALUE) > micros) {
+                builder.revertMicros.putIfAbsent(sourceId, oldMicros);
+            }
+            editor.putOrigin(tableId, builder.build());
+        });
+    }
+
+    /** Records that the log's next batch can differ from the source's transactions. */
+    void recordEffect() {
+        precedingVersion = null;
+    }
+
+    void recordTransaction(int xid) {
+        if (precedingVersion != null && !precedingVersion.snapshot().includesTransaction(xid)) {
+            recordEffect();
+        }
+    }
+
+    void recordBoundary(long lsn, long micros) {
+        if (precedingVersion != null && !precedingVersion.followsBoundary(lsn, micros)) {
+            recordEffect();
+        }
+    }
+
+    /** Runs before each batch. The catalog orders it with FINISH, so no effect of reverted DDL reaches the log. */
+    void prepareBatch() {
+        if (precedingVersion == null && hasEntries()) {
+            context.catalogs().update(editor -> {
+                Catalog catalog = editor.getCatalog();
+                catalog.bindings().origins().keySet().forEach(tableId -> {
+                    TableOrigin.Builder origin = new SnapshotGuard(context).editOrigin(catalog, tableId);
+                    if (origin.revertMicros.remove(context.sourceId()) != null) {
+                        editor.putOrigin(tableId, origin.build());
+                    }
+                });
+            });
+        }
+    }
+
+    private boolean hasEntries() {
+        Catalog catalog = context.catalogs().getCatalog();
+        if (catalog.version() != checkedCatalogVersion) {
+            checkedCatalogVersion = catalog.version();
+            hasEntries = catalog.bindings().origins().values().stream()
+                    .anyMatch(origin -> origin.revertMicros().containsKey(context.sourceId()));
+        }
+        return hasEntries;
+    }
+
+    /** Returns whether the source's rows were complete under {@code before}, and have the same meaning under {@code after}. */
+    private boolean keepsStoredRows(Catalog before, Catalog after, int tableId) {
+        TableOrigin old = before.bindings().getOrigin(tableId);
+        TableOrigin origin = after.bindings().getOrigin(tableId);
+        TableBinding binding = old.findBinding(context.sourceId());
+        TableDefinition oldTable = before.tables().get(tableId);
+        TableDefinition table = after.tables().get(tableId);
+        return (binding == null
+                        || binding.problem() == null
+                        || old.revertMicros().containsKey(context.sourceId()))
+                && origin.formerTableIds().equals(old.formerTableIds())
+                && (oldTable == null || table == null || keepsValues(oldTable.schema(), table.schema()));
+    }
+
+    private static boolean keepsValues(TableSchema before, TableSchema after) {
+        return before.columns().stream().allMatch(column -> {
+            int index = after.findColumnIndex(column.id());
+            return index < 0
+                    || TypeWidening.keepsText(
+                            column.type(), after.columns().get(index).type());
+        });
+    }
+}
