@@ -40,4 +40,8 @@ def check_citext_key(context: Context, is_control: bool) -> None:
     interrupt_load(context, is_control, "citext")
 
 
-run_cases("interrupted_load_never_ends", check_text_key, check_citext_key)
+def check_regclass_key(context: Context, is_control: bool) -> None:
+    interrupt_load(context, is_control, "regclass")
+
+
+run_cases("interrupted_load_never_ends", check_text_key, check_citext_key, check_regclass_key)
