@@ -50,7 +50,7 @@ final class GeneratedColumns {
                 FROM typed JOIN pg_type y ON y.oid = type_oid AND y.typtype = 'd')
             SELECT attnum, quote_ident(attname), format_type(type_oid, type_modifier),
                    CASE WHEN attcollation = 0 THEN '' ELSE ' COLLATE ' || attcollation::regcollation END,
-                   ARRAY(SELECT DISTINCT pg_get_expr(f.adbin, f.adrelid) FROM pg_attribute m
+                   ARRAY(SELECT DISTINCT %s FROM pg_attribute m
                          JOIN pg_attrdef f ON f.adrelid = m.attrelid AND f.adnum = m.attnum
                          WHERE m.attrelid = ANY (?::int8[]::oid[]) AND m.attname = typed.attname AND m.attgenerated <> ''),
                    ARRAY(SELECT DISTINCT v[1]::int FROM pg_attrdef f, regexp_matches(f.adbin::text, ':varattno (\\d+)', 'g') v
@@ -67,6 +67,16 @@ final class GeneratedColumns {
                              WHERE c.opcdefault AND c.opcintype = type_oid), 'pg_catalog')
             FROM typed JOIN pg_type y ON y.oid = type_oid AND y.typtype <> 'd'""";
 
+    private static final String LOCKING_COLUMNS_QUERY = COLUMNS_QUERY.formatted("pg_get_expr(f.adbin, f.adrelid)");
+
+    /** pg_get_expr locks the relation that supplies the column names. This uses a view with 82 columns, and aliases the inputs. */
+    private static final String LOCK_FREE_COLUMNS_QUERY = COLUMNS_QUERY.formatted("""
+            (SELECT format('SELECT %s FROM (SELECT %s) aliased', pg_get_expr(f.adbin, 'information_schema.routines'::regclass),
+                           string_agg(format('%I AS %I', a.attname, s.attname), ', ' ORDER BY a.attnum))
+             FROM pg_attribute a JOIN pg_attribute s ON s.attrelid = 'information_schema.routines'::regclass AND s.attnum = a.attnum
+             WHERE a.attrelid = f.adrelid AND strpos(f.adbin::text, ':varattno ' || a.attnum || ' ') > 0)""");
+
+    private static final String LOCK_NOT_AVAILABLE = "55P03";
     private static final int MAX_ROWS_LENGTH = 16 << 20;
 
     /** An Insert or Update message of transaction {@code xid}, positioned after the relation's OID. */
@@ -98,6 +108,7 @@ final class GeneratedColumns {
     private boolean hasLaterValues;
     private boolean isIrreproducible;
     private boolean hasIncompleteInputs;
+    private boolean isTableLocked;
     /** Null until a change of the current batch needs it. */
     private @Nullable UnchangedValues unchangedValues;
 
@@ -113,10 +124,48 @@ final class GeneratedColumns {
     List<ByteBuffer> appendValues(
             List<Change> changes, UnchangedValues.RowReader reader, SourceConnection connection, XidWaiter waiter)
             throws SQLException, InterruptedException {
-        if (columns.isEmpty()) {
-            readColumns(connection);
+        if (!columns.isEmpty() && !readsOutputs) {
+            return evaluateBatch(changes, reader, connection, waiter, false);
         }
-        return evaluateBatch(changes, reader, connection, waiter, false);
+        // All tables of the source wait with this one, so the full timeout applies only if no evaluation can replace
+        // the read.
+        String lockTimeout = connection.queryScript("SHOW lock_timeout; SET lock_timeout = '100ms'");
+        try {
+            return evaluateBatch(changes, reader, connection, waiter, false);
+        } catch (SQLException exception) {
+            if (!LOCK_NOT_AVAILABLE.equals(exception.getSQLState())) {
+                throw exception;
+            }
+        } finally {
+            connection.execute("SET lock_timeout = " + SourceConnection.quoteLiteral(lockTimeout));
+        }
+        List<ByteBuffer> bodies = evaluateWithoutLock(changes, reader, connection, waiter);
+        return bodies != null ? bodies : evaluateBatch(changes, reader, connection, waiter, false);
+    }
+
+    /** Treats each row version as superseded. Returns null if no output is read from the table, or only the table has its value. */
+    private @Nullable List<ByteBuffer> evaluateWithoutLock(
+            List<Change> changes, UnchangedValues.RowReader reader, SourceConnection connection, XidWaiter waiter)
+            throws SQLException, InterruptedException {
+        if (columns.isEmpty()) {
+            try {
+                readColumns(connection, LOCK_FREE_COLUMNS_QUERY);
+            } catch (SQLException | LivemirrorException _) {
+                // An input's attnum exceeds the view's column count, or differs between partitions.
+                return null;
+            }
+        }
+        List<BitSet> unchangedOutputs = new ArrayList<>();
+        String rows = formatRows(changes, unchangedOutputs, reader, waiter, true);
+        if (!readsOutputs || hasLaterValues || isIrreproducible || usesObjectNames()) {
+            return null;
+        }
+        isTableLocked = true;
+        try {
+            return evaluateSuperseded(rows, changes, unchangedOutputs, connection);
+        } finally {
+            isTableLocked = false;
+        }
     }
 
     /** With {@code completesInputs}, the mirror also supplies the unchanged inputs of the columns that are read from the source. */
@@ -127,9 +176,35 @@ final class GeneratedColumns {
             XidWaiter waiter,
             boolean completesInputs)
             throws SQLException, InterruptedException {
+        if (columns.isEmpty()) {
+            readColumns(connection, LOCKING_COLUMNS_QUERY);
+        }
+        List<BitSet> unchangedOutputs = new ArrayList<>();
+        String rows = formatRows(changes, unchangedOutputs, reader, waiter, completesInputs);
+        boolean hasLookups = hasLaterValues;
+        List<ByteBuffer> bodies = readValues(formatQuery(rows, Set.of()), changes, unchangedOutputs, connection);
+        if (hasLaterValues && hasIncompleteInputs && !hasLookups && !completesInputs) {
+            return evaluateBatch(changes, reader, connection, waiter, true);
+        }
+        if (hasLookups || !hasLaterValues || isIrreproducible || usesObjectNames()) {
+            return bodies;
+        }
+        // Refusing the snapshots before each superseded row would keep a table with a hot row unreadable.
+        List<ByteBuffer> evaluated = evaluateSuperseded(rows, changes, unchangedOutputs, connection);
+        hasLaterValues = evaluated == null;
+        return Objects.requireNonNullElse(evaluated, bodies);
+    }
+
+    /** Returns the VALUES of the first changes, and adds an element to {@code unchangedOutputs} for each. */
+    private String formatRows(
+            List<Change> changes,
+            List<BitSet> unchangedOutputs,
+            UnchangedValues.RowReader reader,
+            XidWaiter waiter,
+            boolean completesInputs)
+            throws SQLException, InterruptedException {
         hasIncompleteInputs = false;
         StringJoiner rows = new StringJoiner(", ");
-        List<BitSet> unchangedOutputs = new ArrayList<>();
         lookupXids.clear();
         hasLaterValues = false;
         unchangedValues = null;
@@ -147,19 +222,7 @@ final class GeneratedColumns {
         if (!lookupXids.isEmpty()) {
             waiter.waitUntilVisible(lookupXids);
         }
-        boolean hasLookups = hasLaterValues;
-        List<ByteBuffer> bodies =
-                readValues(formatQuery(rows.toString(), Set.of()), changes, unchangedOutputs, connection);
-        if (hasLaterValues && hasIncompleteInputs && !hasLookups && !completesInputs) {
-            return evaluateBatch(changes, reader, connection, waiter, true);
-        }
-        if (hasLookups || !hasLaterValues || isIrreproducible || usesObjectNames()) {
-            return bodies;
-        }
-        // Refusing the snapshots before each superseded row would keep a table with a hot row unreadable.
-        List<ByteBuffer> evaluated = evaluateSuperseded(rows.toString(), changes, unchangedOutputs, connection);
-        hasLaterValues = evaluated == null;
-        return Objects.requireNonNullElse(evaluated, bodies);
+        return rows.toString();
     }
 
     /** Returns null if the value that a writer stored in a superseded row can differ from its evaluation. */
@@ -180,6 +243,9 @@ final class GeneratedColumns {
             List<ByteBuffer> bodies = readValues(query, changes, unchangedOutputs, connection);
             return !hasLaterValues && EvaluationChecker.isIndependentOfSettings(connection, query) ? bodies : null;
         } catch (SQLException exception) {
+            if (!isTableLocked && LOCK_NOT_AVAILABLE.equals(exception.getSQLState())) {
+                throw exception;
+            }
             // An undefined name needs the writer's search path. A lost connection fails the next statement.
             isIrreproducible = String.valueOf(exception.getSQLState()).startsWith("42");
             return null;
@@ -201,11 +267,13 @@ final class GeneratedColumns {
 
     /** Returns whether a query reads or prints a value of a type such as regclass, and so changes the search path. */
     private boolean usesObjectNames() {
+        return streamUsedNumbers().anyMatch(number -> ObjectNames.hasNames(table, number));
+    }
+
+    private Stream<Integer> streamUsedNumbers() {
         return Stream.concat(
-                        inputNumbers.stream(),
-                        Stream.concat(outputs.stream(), table.listKeyColumns().stream())
-                                .map(PublishedColumn::number))
-                .anyMatch(number -> ObjectNames.hasNames(table, number));
+                inputNumbers.stream(),
+                Stream.concat(outputs.stream(), table.listKeyColumns().stream()).map(PublishedColumn::number));
     }
 
     private List<ByteBuffer> readValues(
@@ -240,10 +308,10 @@ final class GeneratedColumns {
         void waitUntilVisible(Set<Integer> xids) throws SQLException, InterruptedException;
     }
 
-    private void readColumns(SourceConnection connection) throws SQLException {
+    private void readColumns(SourceConnection connection, String query) throws SQLException {
         connection
                 .queryRows(
-                        COLUMNS_QUERY,
+                        query,
                         row -> Map.entry(
                                 row.getInt(1),
                                 new Column(
@@ -419,7 +487,15 @@ final class GeneratedColumns {
             conditions.add("t.tableoid = i.\".tableoid\"");
         }
         return "LEFT JOIN LATERAL (SELECT %s FROM %s t WHERE %s LIMIT 1) c ON true"
-                .formatted(items, table.formatRelation(), conditions);
+                .formatted(items, isTableLocked ? formatEmptyRelation() : table.formatRelation(), conditions);
+    }
+
+    private String formatEmptyRelation() {
+        return streamUsedNumbers()
+                .distinct()
+                .map(this::getColumn)
+                .map(column -> "NULL::%s%s AS %s".formatted(column.type, column.collateClause, column.name))
+                .collect(Collectors.joining(", ", "(SELECT NULL::xid AS xmin, NULL::oid AS tableoid, ", " LIMIT 0)"));
     }
 
     private boolean isUnchanged(int number) {

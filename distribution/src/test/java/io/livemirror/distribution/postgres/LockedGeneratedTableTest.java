@@ -1,0 +1,73 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.distribution.fixture.Sql;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A migration locks a table before the connector has the generated values of its last changes. */
+class LockedGeneratedTableTest extends MirrorTestBase {
+    private static final String QUERY = "SELECT id, amount, total FROM item";
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "scale_amount(amount); true",
+                "scale_amount(amount) + length(\"Body\"); true",
+                "scale_amount(amount) - id; false",
+                "abs(amount) - length(\"Body\"); false"
+            })
+    void tableStaysReadableDuringTheLock(String expression, boolean hasEarlierChange) throws Exception {
+        mirrorTable("$1 * 2", expression);
+        if (hasEarlierChange) {
+            shard.execute("UPDATE item SET amount = 11");
+            assertEqualNow(shard, QUERY);
+        }
+        try (Connection migration = shard.connect()) {
+            lockAfterChange(migration, "UPDATE item SET amount = 12; INSERT INTO item VALUES (2, 20, 'y')");
+            List<String> expectedRows = Sql.queryRows(migration, QUERY);
+            assertThat(queryMirror(shard, QUERY)).containsExactlyInAnyOrderElementsOf(expectedRows);
+            Sql.execute(migration, "COMMIT");
+        }
+        shard.execute("UPDATE item SET amount = amount + 1, note = 'z'");
+        assertEqualNow(shard, "TABLE item");
+    }
+
+    @Test
+    void valueThatDependsOnItsWriterIsNotEvaluated() throws Exception {
+        mirrorTable("extract(year FROM to_timestamp($1))", "scale_amount(amount)");
+        try (Connection migration = shard.connect()) {
+            lockAfterChange(migration, "SET LOCAL TimeZone = 'America/Lima'; INSERT INTO item VALUES (2, 20, 'y')");
+            assertTableFails(shard, "item", "lock timeout");
+        }
+        assertEqualAfterLoad(shard, QUERY);
+    }
+
+    private void mirrorTable(String functionBody, String expression) throws Exception {
+        shard.execute("""
+            CREATE FUNCTION scale_amount(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN %s; END';
+            CREATE TABLE item (id int PRIMARY KEY, unused int, amount int, "Body" text, total int GENERATED ALWAYS AS (%s) STORED);
+            ALTER TABLE item DROP unused, ALTER "Body" SET STORAGE EXTERNAL;
+            INSERT INTO item VALUES (1, 10, repeat('x', 9000))""".formatted(functionBody, expression));
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, QUERY);
+    }
+
+    private void lockAfterChange(Connection migration, String change) throws Exception {
+        try (Connection blocker = shard.connect()) {
+            // The stream waits for the blocked reading of the catalog.
+            Sql.execute(blocker, "BEGIN; LOCK pg_ts_config");
+            waitUntil(() -> assertThat(shard.queryRows("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'relation'"))
+                    .isNotEmpty());
+            shard.execute(change);
+            Sql.execute(migration, "BEGIN; ALTER TABLE item ADD note text");
+            Sql.execute(blocker, "ROLLBACK");
+        }
+    }
+}
