@@ -9,6 +9,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Waits until the {@link SnapshotRules} accept a snapshot for a query. Thread-safe. */
@@ -64,6 +65,12 @@ final class SnapshotChooser {
                 return ((SnapshotRules.Accepted) decision).timestampMicros();
             }
             long remainingNanos = refusal.timeoutNanos() - (clock.getMonotonicNanos() - startNanos);
+            if (remainingNanos <= 0) {
+                refusal = Objects.requireNonNullElse(
+                        SnapshotRules.findUnappliedSource(sources, options, view, watermarks::hasSavedTransaction),
+                        refusal);
+                remainingNanos = refusal.timeoutNanos() - (clock.getMonotonicNanos() - startNanos);
+            }
             if (remainingNanos <= 0) {
                 if (refusal.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
                     node.checkNotCorrupt(sources);

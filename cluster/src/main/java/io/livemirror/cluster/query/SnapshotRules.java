@@ -10,6 +10,7 @@ import io.livemirror.core.time.Clock;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,24 @@ public final class SnapshotRules {
     static String describeUnappliedSnapshot(SourceDefinition source, long timestampMicros) {
         return "source \"%s\" has no reachable replica that has applied the snapshot at %s"
                 .formatted(source.name(), QuerySnapshot.formatTimestamp(timestampMicros));
+    }
+
+    /** Finds a source that lacks a watermark only because no replica has applied its first saved transaction yet. */
+    static @Nullable Refused findUnappliedSource(
+            List<SourceDefinition> sources,
+            SnapshotOptions options,
+            WatermarkView view,
+            IntPredicate hasSavedTransaction) {
+        return sources.stream()
+                .filter(source -> view.findSource(source.id()) != null
+                        && getWatermark(source, view) == SourceWatermark.NO_WATERMARK
+                        && hasSavedTransaction.test(source.id()))
+                .findFirst()
+                .map(source -> createUnready(
+                        source,
+                        "has no watermark: no replica has applied its first transaction yet",
+                        getReplicaTimeout(options)))
+                .orElse(null);
     }
 
     static @Nullable Refused findUnmetSetting(

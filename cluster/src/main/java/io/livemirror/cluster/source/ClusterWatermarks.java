@@ -27,6 +27,9 @@ public interface ClusterWatermarks {
     /** Returns the newest catalog version that the log of the source is known to have saved: 0 if none, and {@link Long#MAX_VALUE} if the source is dropped. */
     long getSavedCatalogVersion(int sourceId);
 
+    /** Returns whether the log of the source is known to have saved a transaction, which no replica may have applied yet. */
+    boolean hasSavedTransaction(int sourceId);
+
     /** Returns the error of a corrupt object that a replica of the source has reported, or null. */
     default @Nullable String findCorruption(int sourceId) {
         return null;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Tests which snapshot a query reads, and when it is refused. */
@@ -60,6 +61,20 @@ final class SnapshotRulesTest extends QueryTestBase {
         assertFails(cancelled, SqlState.QUERY_CANCELED, "timeout");
         TestQueryCluster.IDS.forEach(sourceId -> cluster.advanceWatermark(sourceId, 5000));
         assertThat(waiting.waitForSnapshot()).hasValue(5000);
+    }
+
+    @Test
+    void waitsForTheReplayOfASavedFirstTransaction() {
+        cluster.hasSavedTransactions = true;
+        AtomicInteger waitCount = new AtomicInteger();
+        // Each wait takes at least 1 ms, and a source that has saved nothing is awaited for 250 ms.
+        cluster.waitListener = () -> {
+            if (waitCount.incrementAndGet() == 300) {
+                cluster.insertRows(1000, 10, 0);
+            }
+        };
+
+        assertIdRange(startQuery(ALL_ROWS), 30);
     }
 
     @Test

@@ -84,6 +84,7 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     private final List<StorageEngine> engines = new ArrayList<>();
     private volatile Catalog catalog = Catalog.createInitial("test");
     volatile long savedCatalogVersion;
+    volatile boolean hasSavedTransactions;
     volatile long clockSkewMicros;
     volatile Runnable confirmationListener = () -> {};
 
@@ -282,6 +283,11 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
                     store.advanceHorizon(timestampMicros);
                     store.doWork();
                 }));
+    }
+
+    @Override
+    public boolean hasSavedTransaction(int sourceId) {
+        return hasSavedTransactions;
     }
 
     @Override

@@ -109,6 +109,15 @@ public final class WatermarkTable implements ClusterWatermarks {
     }
 
     @Override
+    public boolean hasSavedTransaction(int sourceId) {
+        WatermarkView current = getCurrentView();
+        return computeLocked(() -> {
+            SourceReports source = sources.get(sourceId);
+            return source != null && source.computeStatus(current).savedSequence() > 0;
+        });
+    }
+
+    @Override
     public long getSavedCatalogVersion(int sourceId) {
         return computeLocked(() -> {
             SourceReports source = sources.get(sourceId);
