@@ -12,7 +12,7 @@ Another source lagged by 56 s. Requests that each took 15 s did the same.
 
 **Rejected.** A timeout on the checkpoint itself. A large one on saturated cores would be discarded by each transfer, and never end.
 
-**What remains.** A store that answers listings promptly and stalls only writes is found when those time out.
+[H152](h152-store-that-stalls-only-writes.md) covers a store that stalls only writes.
 
 **Test.** `FullLogTest.leaderWhoseObjectStoreStallsIsReplaced`.
 

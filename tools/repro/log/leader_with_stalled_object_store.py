@@ -2,7 +2,8 @@
 """While one node's S3 requests stall and the other two nodes' succeed, every source must continue to save (P69, P71).
 
 The stalled node leads a busy source. The script measures the lag of another source. --delay forwards each request after that many
-seconds; below the socket timeout of 20 s, no request fails. --control answers with status 503 at once instead.
+seconds; below the socket timeout of 20 s, no request fails. --writes-only delays only PUT.
+--control answers with status 503 at once instead.
 """
 
 import argparse
@@ -23,8 +24,10 @@ class DelayedRequestHandler(S3RequestHandler):
     delayed_proxy: S3Proxy | None = None
 
     def parse_request(self) -> bool:
-        time.sleep(self.delay_seconds if self.server is self.delayed_proxy else 0)
-        return super().parse_request()
+        is_valid = super().parse_request()
+        if self.server is self.delayed_proxy and (self.command == "PUT" or "--writes-only" not in sys.argv):
+            time.sleep(self.delay_seconds)
+        return is_valid
 
 
 def send_transactions(source: ModelSource) -> None:
@@ -39,6 +42,7 @@ def main() -> tuple[bool, str]:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--delay", type=float, default=3600)
     parser.add_argument("--seconds", type=int, default=75)
+    parser.add_argument("--writes-only", action="store_true")
     parser.add_argument("--control", action="store_true")
     options = parser.parse_args()
     with create_fault_cluster() as cluster:

@@ -15,6 +15,9 @@ public interface ObjectInventory {
 
     List<ObjectName> listObjects() throws IOException;
 
+    /** Overwrites a small object that nothing reads, which shows whether the store completes writes. */
+    void writeProbe() throws IOException;
+
     /** Lists {@code garbage}, except what backups hold and a checkpoint for each of {@code pinnedTimestamps}. */
     DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException;
 

@@ -34,6 +34,11 @@ public record StoredObjectInventory(SourceObjects objects) implements ObjectInve
     }
 
     @Override
+    public void writeProbe() throws IOException {
+        objects.writeProbe();
+    }
+
+    @Override
     public DeletionCandidates listUnheldObjects() throws IOException {
         List<ObjectName> names = new ArrayList<>(objects.listObjects());
         return new DeletionCandidates(names, names.removeAll(objects.listHeldObjects()));

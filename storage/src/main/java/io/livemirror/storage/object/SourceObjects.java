@@ -205,6 +205,10 @@ public final class SourceObjects {
         return objectStore.isRemote();
     }
 
+    public void writeProbe() throws IOException {
+        objectStore.put("probes/write", MemorySegment.ofArray(new byte[1]));
+    }
+
     private NoSuchFileException createReleasedError(ObjectName name) {
         return new NoSuchFileException(formatKey(name), null, "a later checkpoint has replaced it");
     }

@@ -62,7 +62,7 @@ final class CheckpointFailures {
             if (wasFailing && session != null && session.isUploader()) {
                 error = null;
                 backoffMicros = PROBE_INTERVAL_MICROS;
-            } else if (error != null && !isProbing && nowMicros >= nextProbeMicros) {
+            } else if (error != null && !isProbing && !storeProbe.isStalled() && nowMicros >= nextProbeMicros) {
                 startProbe();
             }
         } else if (error != null

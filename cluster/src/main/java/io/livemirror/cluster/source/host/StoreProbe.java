@@ -13,6 +13,9 @@ final class StoreProbe {
     static final int TIMEOUT_SECONDS = 3;
 
     private static final long TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(TIMEOUT_SECONDS);
+    /** A write waits for a sync, which a busy disk can delay for seconds. */
+    private static final long WRITE_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(10);
+
     private static final long INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(2);
 
     /** No source has this id, so its listing is one small request. */
@@ -21,6 +24,7 @@ final class StoreProbe {
     private final ReplayEnvironment environment;
     private long startMicros;
     private boolean isRunning;
+    private volatile long timeoutMicros;
 
     StoreProbe(ReplayEnvironment environment) {
         this.environment = environment;
@@ -33,14 +37,22 @@ final class StoreProbe {
         if (!isRunning && nowMicros - startMicros >= INTERVAL_MICROS) {
             isRunning = true;
             startMicros = nowMicros;
+            timeoutMicros = TIMEOUT_MICROS;
             environment.restoreExecutor().execute(this::sendRequest);
         }
-        return isRunning && nowMicros - startMicros > TIMEOUT_MICROS;
+        return isStalled();
+    }
+
+    boolean isStalled() {
+        return isRunning && environment.clock().getMicros() - startMicros > timeoutMicros;
     }
 
     private void sendRequest() {
         try {
             environment.storage().getInventory(UNUSED_SOURCE_ID).listObjects();
+            // A hung mount can answer the listing from the kernel's cache, and its writes have no timeout.
+            timeoutMicros = WRITE_TIMEOUT_MICROS;
+            environment.storage().getInventory(UNUSED_SOURCE_ID).writeProbe();
         } catch (IOException | LivemirrorException _) {
             // A prompt error is no stall, and the checkpoint reports its own.
         }
