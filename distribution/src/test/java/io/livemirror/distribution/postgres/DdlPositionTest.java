@@ -149,6 +149,23 @@ class DdlPositionTest extends MirrorTestBase {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"REFRESH MATERIALIZED VIEW report, TABLE item", "DROP MATERIALIZED VIEW report, SELECT id FROM item"})
+    void objectThatNoValueNamesRefusesNoOtherColumn(String ddl, String query) throws Exception {
+        mirrorTables("""
+                CREATE MATERIALIZED VIEW report AS SELECT 'x'::text;
+                CREATE TABLE item (id int PRIMARY KEY, target regclass); INSERT INTO item VALUES (1, 'item')""", "TABLE item");
+        assertThat(assertEachSnapshot(query, ddl)).isZero();
+    }
+
+    @Test
+    void deletedRowDoesNotNameAnObjectAfterItsDrop() throws Exception {
+        mirrorTables(
+                "CREATE VIEW report AS SELECT; CREATE TABLE item (id int PRIMARY KEY, target regclass); INSERT INTO item VALUES (1, 'report')",
+                "TABLE item");
+        assertEachSnapshot("SELECT target FROM item", "DROP VIEW report", "DELETE FROM item");
+    }
+
     @Test
     void renamedDictionaryHasItsNewName() throws Exception {
         mirrorTables("CREATE TABLE item (id int PRIMARY KEY, dictionary regdictionary)", "TABLE item");

@@ -104,6 +104,7 @@ final class ChangeClassifier {
     boolean changesAnswers() {
         return !previous.equals(current)
                 && (changesRows()
+                        || ObjectNames.listChangedOids(previous, current).length > 0
                         || !previous.formatName().equals(current.formatName())
                         || !listColumnNumbers(previous).equals(listColumnNumbers(current))
                         || !PublishedColumn.createShape(previous.columns())
@@ -114,7 +115,6 @@ final class ChangeClassifier {
     boolean changesRows() {
         return findReloadCause() != null
                 || !purgeConditions.isEmpty()
-                || ObjectNames.listChangedOids(previous, current).length > 0
                 || !removedRanges.isEmpty()
                 || current.keyProblem() != null
                 || !listKeyNumbers(previous).equals(listKeyNumbers(current));

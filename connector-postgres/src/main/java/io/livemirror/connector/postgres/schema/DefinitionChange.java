@@ -3,6 +3,7 @@ package io.livemirror.connector.postgres.schema;
 import io.livemirror.cluster.catalog.DefinitionValidity;
 import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.connector.postgres.schema.PublicationReconciler.Result;
+import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.schema.ColumnSchema;
@@ -50,7 +51,10 @@ public record DefinitionChange(TableMapping mapping, PublishedTable current) {
     private boolean changesColumn(ColumnSchema mirrored) {
         for (PublishedColumn old : mapping.source().columns()) {
             if (mapping.columnIds().getOrDefault(old.number(), 0) == mirrored.id()) {
-                return !isKept(old);
+                // A row that was deleted before the check of the names can have named a dropped object.
+                return !isKept(old)
+                        || (ObjectNames.hasNames(current, old.number())
+                                && ObjectNames.listChangedOids(mapping.source(), current).length > 0);
             }
         }
         // The source's rows have shown this column's default, which a new column without a default keeps only if it is

@@ -148,7 +148,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                                WHEN y.typelem = 0 THEN ':scalar' ELSE ':array' END WHERE EXISTS (TABLE naming)
                         UNION ALL
                         SELECT 'name of object ' || oid || ':' || name FROM (
-                            SELECT 'class', oid, oid::regclass::text FROM pg_class WHERE relpersistence <> 't' AND relkind <> 't'
+                            SELECT 'class', oid, oid::regclass::text FROM pg_class WHERE relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
                             UNION ALL SELECT 'proc', oid, oid::regprocedure::text FROM pg_proc
                             UNION ALL SELECT 'type', oid, oid::regtype::text FROM pg_type WHERE NOT pg_is_other_temp_schema(typnamespace)
                             UNION ALL SELECT 'namespace', oid, nspname::text FROM pg_namespace
