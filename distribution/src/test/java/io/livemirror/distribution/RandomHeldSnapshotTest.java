@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Transactions and cursors return their first answer through random DDL, flushes, rewrites, restarts and moves of replicas. */
@@ -79,6 +81,7 @@ class RandomHeldSnapshotTest {
                 for (int round = 1; round <= ROUND_COUNT; round++) {
                     runRound(cluster, round);
                 }
+                rewriteHeldFiles(cluster);
                 for (Holder holder : holders) {
                     holder.cursorHashes.addAll(holder.readHashes("FETCH ALL FROM held"));
                     assertThat(holder.cursorHashes.stream().sorted().toList())
@@ -96,24 +99,54 @@ class RandomHeldSnapshotTest {
         }
     }
 
-    private void runRound(TestCluster cluster, int round) throws Exception {
+    /** Returns the transactions' timestamp. */
+    private static long sendChanges(TestCluster cluster, int round, Supplier<String[]> changes) throws Exception {
         long timestampMicros = 1_700_000_000_000_000L + round * 60_000_000L;
         for (String source : SOURCE_NAMES) {
             cluster.ingest(
                             source,
-                            formatTransaction(round, timestampMicros, formatRows(round))
-                                    + formatHeartbeat(timestampMicros))
+                            formatTransaction(round, timestampMicros, changes.get()) + formatHeartbeat(timestampMicros))
                     .requireSuccess();
         }
+        return timestampMicros;
+    }
+
+    private void addHolder(TestCluster cluster, int round) throws Exception {
+        long timestampMicros = sendChanges(cluster, round, () -> formatRows(round));
         Connection connection = cluster.connect(1);
         Sql.execute(connection, "SET min_snapshot_timestamp = " + timestampMicros);
         waitUntil(() -> Sql.queryRows(connection, "SELECT count(*) FROM parcel"));
         holders.add(new Holder(connection));
+    }
+
+    private void runRound(TestCluster cluster, int round) throws Exception {
+        addHolder(cluster, round);
         for (int count = 0; count < 4; count++) {
             history.add(formatRandomChange());
             cluster.execute(history.getLast());
         }
         injectFault(cluster, round);
+        checkHolders();
+    }
+
+    /** The rounds leave whole files dead, which need no rewrite. This one deletes most rows of files that a holder reads. */
+    private void rewriteHeldFiles(TestCluster cluster) throws Exception {
+        String countQuery = "SELECT min(%s) > 0 FROM system.tables WHERE table_name = 'parcel'";
+        int round = ROUND_COUNT + 1;
+        cluster.execute("DROP TABLE parcel; " + formatCreateTable("parcel"));
+        addHolder(cluster, round);
+        waitUntil(() -> assertThat(cluster.queryRows(countQuery.formatted("file_count")))
+                .containsExactly("t"));
+        String[] deletions = IntStream.range(ROW_COUNT / 4, ROW_COUNT)
+                .mapToObj("{'op':'delete','table':'parcel','key':{'id':%d}}"::formatted)
+                .toArray(String[]::new);
+        sendChanges(cluster, round + 1, () -> deletions);
+        waitUntil(() -> assertThat(cluster.queryRows(countQuery.formatted("rewrite_count")))
+                .containsExactly("t"));
+        checkHolders();
+    }
+
+    private void checkHolders() throws SQLException {
         for (Holder holder : holders) {
             for (Map.Entry<String, List<String>> query : holder.expectedRowsByQuery.entrySet()) {
                 assertThat(Sql.queryRows(holder.connection, query.getKey()))
