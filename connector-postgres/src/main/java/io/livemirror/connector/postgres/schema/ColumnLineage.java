@@ -49,6 +49,11 @@ final class ColumnLineage {
         this.mirrored = mirrored;
     }
 
+    /** Records a column that the source has added and renamed to {@code name} since the last reading, so it is younger than every view. */
+    void addNewSuccessor(String name, int columnId) {
+        successors.put(name, new Successor(Integer.MAX_VALUE, columnId));
+    }
+
     /** Call it once the mirrored table {@code tableId} has its new definition. */
     void updateViews(CatalogEditor editor, int tableId, int sourceId, CopyFinder copyFinder) {
         for (ViewDefinition view : editor.getCatalog().views().values()) {

@@ -1,5 +1,8 @@
 package io.livemirror.connector.postgres.schema;
 
+import io.livemirror.connector.postgres.source.PublishedColumn;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -7,5 +10,11 @@ import java.util.Set;
  *
  * @param emptyOids the partitions and children with a new file that had no page at {@code lsn}
  * @param outdatedNameOids the tables whose values can name an object that was dropped or renamed
+ * @param renamedColumns by table OID, the columns that were added and then renamed since the previous reading
  */
-public record MemberSizes(Set<Long> emptyOids, Set<Integer> outdatedNameOids, long lsn, long micros) {}
+public record MemberSizes(
+        Set<Long> emptyOids,
+        Set<Integer> outdatedNameOids,
+        long lsn,
+        long micros,
+        Map<Integer, List<PublishedColumn>> renamedColumns) {}

@@ -6,6 +6,7 @@ import io.livemirror.connector.postgres.source.DdlLocks;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceConnection;
@@ -13,6 +14,7 @@ import io.livemirror.connector.postgres.source.TransientMemberDetector;
 import io.livemirror.connector.postgres.source.XidSnapshot;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -304,6 +306,7 @@ final class SchemaWatcher {
         Map<Integer, PublishedTable> knownTables = tables.getSourceTablesByOid();
         Set<Integer> outdatedNameOids = new HashSet<>();
         Set<Long> emptyOids = new HashSet<>();
+        Map<Integer, List<PublishedColumn>> renamedColumns = new HashMap<>();
         synchronized (connection) {
             for (PublishedTable table : publication.tables()) {
                 long[] oids = ObjectNames.listChangedOids(knownTables.getOrDefault(table.oid(), table), table);
@@ -314,6 +317,12 @@ final class SchemaWatcher {
                                 || ObjectNames.mayNameObjects(connection, table, oids))) {
                     outdatedNameOids.add(table.oid());
                 }
+            }
+            for (PublishedTable table : publication.tables()) {
+                renamedColumns.put(
+                        table.oid(),
+                        ColumnHistory.readRenamedColumns(
+                                connection, knownTables.getOrDefault(table.oid(), table), table));
             }
             long lsn = readLsn();
             long micros = HeartbeatEmitter.readClockMicros(connection);
@@ -337,7 +346,7 @@ final class SchemaWatcher {
                 }
             }
             connection.execute("ROLLBACK");
-            return new MemberSizes(emptyOids, outdatedNameOids, lsn, micros);
+            return new MemberSizes(emptyOids, outdatedNameOids, lsn, micros, renamedColumns);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.livemirror.connector.postgres.source;
 
 import io.livemirror.connector.postgres.decode.RowShape;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -17,6 +18,14 @@ public final class ColumnHistory {
                    a.cmin::text::int8 - (SELECT count(*) FROM pg_attrdef f WHERE (adrelid, adnum) = (attrelid, attnum)
                        AND f.xmin = a.xmin AND f.xmax::text = '0' AND f.cmin::text::int8 = a.cmin::text::int8 - 1)
             FROM pg_attribute a WHERE attrelid = ?::int4::oid AND attnum > 0""";
+
+    /** Each ADD COLUMN updates the table's {@code pg_class} row, and a drop or a rename of a column does not. */
+    private static final String RENAME_AFTER_DROP_QUERY = """
+            SELECT count(*) FROM pg_class c, pg_attribute dropped, pg_attribute added
+            WHERE c.oid = ?::int4::oid AND dropped.attrelid = c.oid AND added.attrelid = c.oid
+              AND dropped.attnum = ?::int4 AND added.attnum = ?::int4
+              AND c.xmin = dropped.xmin AND added.xmin = dropped.xmin AND concat(c.xmax, dropped.xmax, added.xmax) = '000'
+              AND c.cmin::text::int8 < dropped.cmin::text::int8 AND dropped.cmin::text::int8 < added.cmin::text::int8""";
 
     /** After a drop, one command gives another column the name, one writes rows, and one renames that column. */
     private static final int MIN_NAME_REUSE_COMMAND_COUNT = 3;
@@ -41,6 +50,26 @@ public final class ColumnHistory {
                         row.getLong(6)),
                 tableOid);
         return new ColumnHistory(commands.stream().collect(Collectors.toMap(Command::number, command -> command)));
+    }
+
+    /** Returns the new columns of {@code table} that provably were added before their dropped namesake of {@code previous} was dropped. */
+    public static List<PublishedColumn> readRenamedColumns(
+            SourceConnection connection, PublishedTable previous, PublishedTable table) throws SQLException {
+        List<PublishedColumn> renamed = new ArrayList<>();
+        for (PublishedColumn dropped :
+                previous.columns().equals(table.columns()) ? List.<PublishedColumn>of() : previous.columns()) {
+            for (PublishedColumn added : table.columns()) {
+                if (added.name().equals(dropped.name())
+                        && table.findColumn(dropped.number()) == null
+                        && previous.findColumn(added.number()) == null
+                        && connection
+                                .queryText(RENAME_AFTER_DROP_QUERY, table.oid(), dropped.number(), added.number())
+                                .equals("1")) {
+                    renamed.add(added);
+                }
+            }
+        }
+        return renamed;
     }
 
     /** Returns whether {@code column} has had its name in every change of rows since the drop of {@code droppedNumber}. */

@@ -216,7 +216,7 @@ class ColumnLineageTest {
             PublicationReconciler.Input input = new PublicationReconciler.Input(
                     sourceId,
                     new Publication(List.of(table), List.of(), null),
-                    new MemberSizes(Set.of(), Set.of(), 0, 0),
+                    new MemberSizes(Set.of(), Set.of(), 0, 0, Map.of()),
                     mappings,
                     null,
                     Map.of(),
