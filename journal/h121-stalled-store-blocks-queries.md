@@ -7,6 +7,9 @@ Found by an independent test of the core. Script: `tools/repro/storage/stalled_s
 **Fix.** As with a stalled disk, a fragment moves if it has used no CPU time for 3 s, and none of its node's downloads has ended in that time.
 Failing the download itself was rejected, because a query now survives a pause of the whole store.
 
-**Test.** `StalledDiskTest.fragmentMovesWhileItsDownloadIsStalled`.
+An independent reading of the fix showed that occasional stalls on every replica would restart a long aggregate without end. So a snapshot's
+fragments leave each node only once.
+
+**Tests.** `StalledDiskTest`: `fragmentMovesWhileItsDownloadIsStalled` and `fragmentLeavesEachNodeOnceWhileAllDownloadsAreStalled`.
 
 **Cost.** Each such query takes 3 s longer than on a healthy cluster. A gateway still waits for the downloads of its own replicas.

@@ -14,8 +14,10 @@ import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,13 +32,16 @@ final class FragmentWorker {
     private static final int IDLE_TICKS = 30 * QueryService.TICKS_PER_SECOND;
     private static final int BLOCKED_TICKS = QueryService.TICKS_PER_SECOND;
 
-    /** If every replica stalls, a query alternates between them for about as long as a download takes to fail. */
     private static final int STALLED_DOWNLOAD_TICKS = 3 * QueryService.TICKS_PER_SECOND;
+    private static final int MAX_MOVED_SNAPSHOT_COUNT = 4096;
 
     private final QueryNode node;
     private final DiskProbe diskProbe;
     private long downloadProgressCount = -1;
     private int stalledDownloadTickCount;
+
+    /** A query leaves this node for a stalled download only once, so it finishes even if every replica stalls now and then. */
+    private final SequencedSet<Long> movedSnapshotIds = new LinkedHashSet<>();
 
     private final Map<FragmentKey, WorkerFragment> fragments = new ConcurrentHashMap<>();
 
@@ -144,11 +149,17 @@ final class FragmentWorker {
                 progressCount >= 0 && progressCount == downloadProgressCount ? stalledDownloadTickCount + 1 : 0;
         downloadProgressCount = progressCount;
         if (stalledDownloadTickCount >= STALLED_DOWNLOAD_TICKS) {
-            moveFragments(
-                    fragments.values().stream()
-                            .filter(fragment -> fragment.blockedTickCount >= STALLED_DOWNLOAD_TICKS)
-                            .toList(),
-                    "object store");
+            List<WorkerFragment> blockedFragments = fragments.values().stream()
+                    .filter(fragment -> fragment.blockedTickCount >= STALLED_DOWNLOAD_TICKS
+                            && !movedSnapshotIds.contains(fragment.assignment.snapshotId())
+                            && hasOtherReplicas(
+                                    fragment.assignment, node.watermarks().getView()))
+                    .toList();
+            blockedFragments.forEach(fragment -> movedSnapshotIds.add(fragment.assignment.snapshotId()));
+            while (movedSnapshotIds.size() > MAX_MOVED_SNAPSHOT_COUNT) {
+                movedSnapshotIds.removeFirst();
+            }
+            moveFragments(blockedFragments, "object store");
         }
     }
 

@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.IoScheduler;
 import io.livemirror.execution.plan.PlanNode;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A node answers polls, while its scans and its disk probe block. */
@@ -51,6 +53,30 @@ final class StalledDiskTest extends QueryTestBase {
         cluster.network.sentMessages.clear();
         try (QueryResult result = startQuery(ALL_ROWS)) {
             waitUntil(() -> countMessages(MessageType.FAILURE) > 0);
+            assertIdRange(result, 30);
+        } finally {
+            stallEnd.complete(true);
+        }
+    }
+
+    @Test
+    void fragmentLeavesEachNodeOnceWhileAllDownloadsAreStalled() throws InterruptedException {
+        cluster.insertRows(1000, 10, 0);
+        CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+        AtomicInteger attemptCount = new AtomicInteger();
+        for (int nodeId : List.of(2, 3)) {
+            cluster.interceptScans(nodeId, 2, rowGroups -> {
+                attemptCount.incrementAndGet();
+                IoScheduler.DOWNLOADS.runRequest(1, () -> IoClass.runBlocking(stallEnd::join));
+                return rowGroups;
+            });
+        }
+        cluster.network.sentMessages.clear();
+        try (QueryResult result = startQuery(ALL_ROWS)) {
+            // The gateway polls once a tick, so node 2's second attempt has been blocked for over 3 s by then.
+            waitUntil(() -> countMessages(MessageType.RESULT) > 8 * QueryService.TICKS_PER_SECOND);
+            assertThat(attemptCount).hasValue(3);
+            stallEnd.complete(true);
             assertIdRange(result, 30);
         } finally {
             stallEnd.complete(true);
