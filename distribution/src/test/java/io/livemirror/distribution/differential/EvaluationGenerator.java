@@ -170,6 +170,7 @@ final class EvaluationGenerator {
                 "SELECT l.id, r.id FROM b r %7$s JOIN %2$s ON r.x = %3$s AND (r.x > 0 AND r.y > %5$s) IS NOT TRUE",
                 "SELECT l.id, (SELECT max(CASE WHEN r.id < %3$s THEN %5$s END) + count(*) FROM c r) FROM %2$s",
                 "SELECT l.id, (SELECT count(*) FROM c r WHERE r.id >= coalesce(%3$s, 0) OR r.k < %5$s) FROM %2$s",
+                "SELECT l.id, (SELECT count(*) FROM c r WHERE (coalesce(%3$s, 0) > 1 AND r.k NOT IN (SELECT s.k + %5$s FROM b s WHERE s.id > r.id ORDER BY 1 OFFSET 2)) OR l.id > 7) FROM %2$s",
                 "SELECT r.id, (SELECT max(%1$s) FROM %2$s WHERE l.k = r.k) FROM b r",
                 "WITH w AS (SELECT l.id, %1$s AS v FROM %2$s) SELECT w.id, u.v FROM w JOIN w u ON u.id = w.v");
         return statement.formatted(

@@ -344,3 +344,8 @@ WITH RECURSIVE t (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM t LEFT JOIN b r ON
 
 -- Only an aggregate's argument reads a column of materialized outer rows
 SELECT l.id, (SELECT max(CASE WHEN r.id < l.y THEN 6 / l.y END) FROM c r) FROM (SELECT * FROM c WHERE random() < 2) l
+
+-- The guard of a per-row subquery reads only an enclosing query
+SELECT l.id, (SELECT count(*) FROM c r WHERE (l.id = 0 AND r.k NOT IN (SELECT b.k + 1 FROM b WHERE b.id > r.id ORDER BY 1 LIMIT 2 OFFSET 2)) OR l.id > 7) FROM a l
+SELECT l.id, (SELECT count(*) FROM c r WHERE l.id < 7 OR (SELECT max(n.k + 1) FROM (SELECT k FROM b WHERE b.id > r.id ORDER BY 1 OFFSET 2) n) < l.id - 7) FROM a l
+SELECT l.id, (SELECT count(*) FROM c r WHERE (l.id < 7 AND (SELECT b.k + 1 FROM b WHERE b.id > r.id ORDER BY 1 LIMIT 1 OFFSET 2) > 0) IS TRUE) FROM a l

@@ -13,6 +13,8 @@ import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.Guard;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator.Compute;
+import io.livemirror.sql.logical.LogicalOperator.Filter;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
@@ -113,17 +115,28 @@ final class FallibleSubqueries {
     LogicalNode protectDependentJoins(LogicalNode plan) {
         return plan.rewriteBottomUp(node -> {
             Expression guard = node.isDependentJoin() ? findGuard(node.getInput(), node.getSecondInput()) : null;
-            if (guard == null || guard.equals(Literal.TRUE)) {
-                return node;
-            }
-            Expression rowCount = new Expression.Case(
-                    List.of(new Expression.When(guard, Literal.ofNull(DataType.BIGINT))),
-                    Literal.ofLong(DataType.BIGINT, 0),
-                    DataType.BIGINT);
-            LogicalNode inner = LogicalNode.of(new Limit(rowCount, null, List.of()), node.getSecondInput());
-            boolean needsRow = ((Join) node.getOperator()).type() == JoinType.INNER;
-            return node.withInputs(node.getInput(), needsRow ? addNullRow(inner, new Expression.Not(guard)) : inner);
+            return guard == null || guard.equals(Literal.TRUE) ? node : skipSubquery(node, guard);
         });
+    }
+
+    private static LogicalNode skipSubquery(LogicalNode node, Expression guard) {
+        Join join = (Join) node.getOperator();
+        LogicalNode inner = node.getSecondInput();
+        if (join.type() == JoinType.INNER
+                && (inner.getOperator() instanceof Filter || inner.getOperator() instanceof Compute)) {
+            // Predicate pushdown has moved the reader's conjuncts here, and they must also test the rows that skip the
+            // subquery.
+            LogicalNode rows = LogicalNode.of(join.withConjuncts(List.of()), node.getInput(), inner.getInput());
+            return inner.withInputs(skipSubquery(rows, guard)).addFilter(join.conjuncts());
+        }
+        Expression rowCount = new Expression.Case(
+                List.of(new Expression.When(guard, Literal.ofNull(DataType.BIGINT))),
+                Literal.ofLong(DataType.BIGINT, 0),
+                DataType.BIGINT);
+        LogicalNode limited = LogicalNode.of(new Limit(rowCount, null, List.of()), inner);
+        // Any other subquery is an inner join only if its reader rejects a null.
+        boolean needsRow = join.type() == JoinType.INNER && inner.hasExactlyOneRow();
+        return node.withInputs(node.getInput(), needsRow ? addNullRow(limited, new Expression.Not(guard)) : limited);
     }
 
     private static LogicalNode addNullRow(LogicalNode rows, Expression condition) {
