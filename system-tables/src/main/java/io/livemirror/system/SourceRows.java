@@ -27,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 /** The rows of {@code system.sources} and {@code system.tables}. */
 final class SourceRows {
     private final Catalog catalog;
+    private final SortedMap<Integer, Report> reports;
     private final Map<Integer, Replica> replicas;
     private final Map<Integer, ConnectorStatus> connectors = new HashMap<>();
 
     SourceRows(Catalog catalog, SortedMap<Integer, Report> reports) {
         this.catalog = catalog;
+        this.reports = reports;
         this.replicas = SourceReplicas.selectReplicas(reports);
         reports.values()
                 .forEach(report -> report.connectors().forEach(status -> connectors.put(status.sourceId(), status)));
@@ -168,7 +170,7 @@ final class SourceRows {
         return status.error() != null ? status.error() : findMissingData(source);
     }
 
-    private String getState(SourceDefinition source, SourceStatus status, boolean hasError) {
+    String getState(SourceDefinition source, SourceStatus status, boolean hasError) {
         if (status.finished()) {
             return "finished";
         } else if (isPaused(source)) {
@@ -177,12 +179,20 @@ final class SourceRows {
             return "error";
         } else if (source.staged()) {
             return "staged";
-        } else if (!listTableNames(source, TableState.LOADING).isEmpty()) {
+        } else if (isLoading(source)) {
             return "loading";
         } else if (status.leaderNodeId() == 0) {
             return "unavailable";
         }
         return status.watermarkMicros() == SourceWatermark.NO_WATERMARK ? "waiting" : "active";
+    }
+
+    /** The watermark is that of the most advanced replica, and another may not have replayed the start of a load yet. */
+    private boolean isLoading(SourceDefinition source) {
+        return reports.values().stream()
+                .flatMap(report -> report.tablesBySourceId().getOrDefault(source.id(), List.of()).stream())
+                .anyMatch(table ->
+                        table.state() == TableState.LOADING && catalog.tables().containsKey(table.tableId()));
     }
 
     private boolean isPaused(SourceDefinition source) {

@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.sql.pgcatalog.DatabaseMetadata;
@@ -46,9 +47,11 @@ public final class SystemTables {
     /** Blocks for the other nodes, and returns the rows that {@code role} may see. */
     public List<Batch> readTable(String qualifiedName, Catalog catalog, RoleDefinition role) {
         List<VirtualRow> rows = switch (qualifiedName) {
-            case "system.sources" ->
-                new SourceRows(catalog, exchange.collectSourceReports())
-                        .listSources(resources.sourceStatuses().get(), role);
+            case "system.sources" -> {
+                // The reports must include each load that began before these watermarks.
+                List<SourceStatus> statuses = resources.sourceStatuses().get();
+                yield new SourceRows(catalog, exchange.collectSourceReports()).listSources(statuses, role);
+            }
             case "system.tables" -> new SourceRows(catalog, exchange.collectReports(Topic.STORES)).listTables();
             case "system.nodes" -> listNodes(catalog);
             case "system.grants" -> GrantRows.listGrants(catalog);
