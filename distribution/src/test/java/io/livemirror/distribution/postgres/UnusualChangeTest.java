@@ -68,6 +68,16 @@ class UnusualChangeTest extends MirrorTestBase {
     }
 
     @Test
+    void generatedColumnSeesNullElementsWithoutArrayNulls() throws Exception {
+        shard.execute(
+                "ALTER DATABASE %s SET array_nulls = off".formatted(shard.name()),
+                "CREATE TABLE tagged (id int PRIMARY KEY, tags text[], first_tag text GENERATED ALWAYS AS (coalesce(tags[1], 'none')) STORED)");
+        mirrorShard("tagged");
+        shard.execute("INSERT INTO tagged VALUES (1, ARRAY[NULL, 'a'])");
+        assertEqualNow(shard, "TABLE tagged");
+    }
+
+    @Test
     void supersededRowWithAReproducibleFunctionRefusesNoSnapshot() throws Exception {
         shard.execute("""
                 CREATE FUNCTION double_amount(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2';

@@ -47,6 +47,7 @@ public final class SourceServer {
             SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off; SET statement_timeout = 0;
             SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0; SET synchronous_commit = local;
             SET default_transaction_isolation = 'read committed'; SET jit = off; SET standard_conforming_strings = on;
+            SET array_nulls = on; SET xmloption = content;
             SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4""";
 
     /**
