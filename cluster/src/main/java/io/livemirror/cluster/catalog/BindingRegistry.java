@@ -1,8 +1,10 @@
 package io.livemirror.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.schema.TableSchema;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -13,13 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origins by table id
  * @param droppedTables the published tables that an operator has dropped, by name, each with its excluded column names
+ * @param releasedNames by the name that a source's table had before a rename, until another table takes it; empty below feature level 2
  */
-public record BindingRegistry(Map<Integer, TableOrigin> origins, Map<String, Set<String>> droppedTables) {
-    public static final BindingRegistry EMPTY = new BindingRegistry(Map.of(), Map.of());
+public record BindingRegistry(
+        Map<Integer, TableOrigin> origins,
+        Map<String, Set<String>> droppedTables,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, ReleasedName> releasedNames) {
+    public static final BindingRegistry EMPTY = new BindingRegistry(Map.of(), Map.of(), Map.of());
 
     public BindingRegistry {
         origins = Map.copyOf(origins);
         droppedTables = Map.copyOf(droppedTables);
+        releasedNames = Map.copyOf(Objects.requireNonNullElse(releasedNames, Map.of()));
     }
 
     /** Returns the quoted, qualified name by which the registry knows a table. */
@@ -56,13 +63,17 @@ public record BindingRegistry(Map<Integer, TableOrigin> origins, Map<String, Set
         Map<Integer, TableOrigin> changed = new HashMap<>(origins);
         changed.put(tableId, origin);
         changed.remove(tableId, TableOrigin.EMPTY);
-        return new BindingRegistry(changed, droppedTables);
+        return new BindingRegistry(changed, droppedTables, releasedNames);
     }
 
     /** Records that the table {@code name} is dropped, or that it is not if {@code excludedColumnNames} is null. */
     public BindingRegistry withDroppedTable(String name, @Nullable Set<String> excludedColumnNames) {
         Map<String, Set<String>> changed = new HashMap<>(droppedTables);
         changed.compute(name, (_, _) -> excludedColumnNames);
-        return new BindingRegistry(origins, changed);
+        return new BindingRegistry(origins, changed, releasedNames);
+    }
+
+    public BindingRegistry withReleasedNames(Map<String, ReleasedName> names) {
+        return new BindingRegistry(origins, droppedTables, names);
     }
 }

@@ -27,4 +27,8 @@ public record TableDefinition(
     public TableDefinition(TableSchema schema, List<Integer> shardKeyColumnIds, int nextColumnId) {
         this(schema, shardKeyColumnIds, nextColumnId, Map.of(), null);
     }
+
+    public TableDefinition withReferenceSource(@Nullable String sourceName) {
+        return new TableDefinition(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, sourceName);
+    }
 }

@@ -243,6 +243,10 @@ public final class SourceStatements {
                 editor.putSource(source.withOrigin(Objects.requireNonNull(
                                 getFollowedSource(catalog, reload.name()).origin())
                         .withReload(tableId)));
+                if (wasAwaited) {
+                    // Its connector can still find a table of this name.
+                    origin.validFromMicros.put(source.id(), TableOrigin.UNSEEN);
+                }
             }
             editor.putOrigin(tableId, origin.build());
         });

@@ -97,6 +97,25 @@ class ShardMigrationTest extends TwoShardTestBase {
         assertAllEqualAfterLoad("TABLE archive");
     }
 
+    @Test
+    void tableThatIsSwappedInTwoCommitsKeepsItsViewAndExclusion() throws Exception {
+        cluster.execute("ALTER TABLE item DROP email; CREATE VIEW total AS SELECT sum(amount) FROM item");
+        shard.execute(
+                "CREATE TABLE copied (amount int, email text, id int PRIMARY KEY); INSERT INTO copied VALUES (100, 'mail', 1)");
+        waitForLoads();
+        shard.execute("ALTER TABLE item RENAME TO retired");
+        waitForLoads();
+        shard.execute("ALTER TABLE copied RENAME TO item");
+        assertEqualAfterLoad(shard, "SELECT id, amount FROM item");
+        assertThatThrownBy(() -> queryShards("TABLE total"))
+                .hasMessageContaining("run that migration on this source too");
+
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(second.name()));
+        assertEqualAfterLoad(second, "SELECT id, amount FROM item");
+        assertThat(queryShards("TABLE total")).containsExactly("155");
+        assertThatThrownBy(() -> queryShards("SELECT email FROM item")).hasMessageContaining("does not exist");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void columnThatTakesTheNameOfARenamedOneHasEachShardsValues(boolean isOneTransaction) throws Exception {

@@ -53,6 +53,12 @@ final class ColumnMatcher {
         }
     }
 
+    /** Leaves the mirrored columns {@code separatedIds} to the other sources. This source must load its rows again. */
+    void separateColumns(Set<Integer> separatedIds) {
+        retiredColumnIds.addAll(separatedIds);
+        mirrored.releasedColumnIds.removeAll(separatedIds);
+    }
+
     /** Returns the column id for each {@code attnum}, or 0 for an excluded column. It adds the columns that are missing. */
     Map<Integer, Integer> matchColumns(Map<Integer, String> transientNames) {
         for (PublishedColumn column : table.columns()) {
@@ -68,7 +74,9 @@ final class ColumnMatcher {
             }
         }
         listUnmatched().forEach(this::claimByName);
-        listUnmatched().forEach(column -> claimColumn(column, getPreviousId(column)));
+        listUnmatched().stream()
+                .filter(column -> !takesExcludedName(column))
+                .forEach(column -> claimColumn(column, getPreviousId(column)));
         table.columns().forEach(this::followFormerName);
         transientNames.forEach(this::followTransientName);
         listUnmatched().forEach(this::addColumn);
@@ -167,10 +175,17 @@ final class ColumnMatcher {
         }
     }
 
+    private boolean takesExcludedName(PublishedColumn column) {
+        return mirrored.origin.excludedColumnNames.contains(column.name())
+                && !getPreviousName(column).equals(column.name())
+                && !table.keyNames().contains(column.name());
+    }
+
     /** Handles a column that is new to this source, and that the other shards have already renamed. */
     private void followFormerName(PublishedColumn column) {
         int columnId = mirrored.findFormerColumnId(column.name());
         if (getPreviousId(column) == 0
+                && !mirrored.origin.excludedColumnNames.contains(column.name())
                 && mirrored.oldBinding.findColumn(columnId) == null
                 && !mirrored.oldBinding.releasedColumnIds().contains(columnId)
                 && !MirroredTable.listBoundColumns(peers, columnId).isEmpty()) {
@@ -291,7 +306,7 @@ final class ColumnMatcher {
         if (!getPreviousName(column).equals(column.name())) {
             mirrored.origin.formerColumnIds.put(getPreviousName(column), columnId);
         }
-        if (previousId != 0 && previousId != columnId) {
+        if (previousId != 0 && previousId != columnId && mirrored.releasedColumnIds.contains(previousId)) {
             mirrored.origin.bindings.replaceAll((_, binding) -> {
                 TableBinding.Column old = binding.findColumn(previousId);
                 return old == null

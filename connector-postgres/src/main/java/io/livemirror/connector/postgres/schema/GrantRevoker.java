@@ -21,7 +21,17 @@ final class GrantRevoker {
 
     /** Handles rows that move from the mirrored table {@code fromId} to {@code toId}. {@code base} precedes all moves of the edit. */
     static void restrictTable(CatalogEditor editor, Catalog base, int fromId, int toId) {
-        Set<Integer> exposingIds = new HashSet<>(Set.of(toId));
+        restrictRelations(editor, base, fromId, toId, Set.of(toId));
+    }
+
+    /** Handles views that read the mirrored table {@code tableId} instead of another from now on. */
+    static void restrictViews(CatalogEditor editor, int tableId, Set<Integer> viewIds) {
+        restrictRelations(editor, editor.getCatalog(), tableId, 0, viewIds);
+    }
+
+    private static void restrictRelations(
+            CatalogEditor editor, Catalog base, int fromId, int toId, Set<Integer> relationIds) {
+        Set<Integer> exposingIds = new HashSet<>(relationIds);
         for (int count = 0; count != exposingIds.size(); ) {
             count = exposingIds.size();
             base.views().forEach((viewId, view) -> {

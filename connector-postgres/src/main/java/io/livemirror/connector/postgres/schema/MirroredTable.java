@@ -30,7 +30,9 @@ final class MirroredTable {
     /** The columns whose default is not the reconciling source's value, unless it fills them. */
     final Set<Integer> releasedColumnIds = new HashSet<>();
 
-    private final Catalog catalog;
+    /** The catalog before this edit. */
+    final Catalog catalog;
+
     private final int sourceId;
 
     MirroredTable(Catalog catalog, int tableId, int sourceId) {
@@ -67,6 +69,16 @@ final class MirroredTable {
                 .map(Map.Entry::getValue)
                 .distinct()
                 .toList();
+    }
+
+    /** Returns whether the sources have renamed the table to {@code name} and to another, so that these can be unrelated tables. */
+    static boolean hasDivergentNames(TableOrigin.Builder origin, String name) {
+        return !origin.formerNames.isEmpty()
+                && !origin.formerNames.contains(name)
+                && origin.bindings.values().stream()
+                        .anyMatch(binding -> binding.published()
+                                && !binding.name().equals(name)
+                                && !origin.formerNames.contains(binding.name()));
     }
 
     /** Returns the columns of {@code bindings} that fill the column {@code columnId}. */

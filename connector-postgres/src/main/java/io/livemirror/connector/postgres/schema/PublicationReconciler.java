@@ -1,7 +1,9 @@
 package io.livemirror.connector.postgres.schema;
 
+import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.ReleasedName;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class PublicationReconciler {
     private static final String UNPUBLISHED =
             "it is no longer published; publish it again, drop the mirrored table, or run RELOAD TABLE to remove this source's rows";
+    private static final String ATTACHED =
+            "it has become a partition, so its parent has its rows; detach it to publish it again, drop the mirrored table, or run RELOAD TABLE to remove this source's rows";
 
     /**
      * What a source has read, and its state before that.
@@ -93,6 +97,10 @@ public final class PublicationReconciler {
     private final Map<Integer, TableMapping> mappingsByOid = new HashMap<>();
     private final Map<Integer, Integer> tableIdsByOid = new HashMap<>();
     private final Set<Integer> claimedTableIds = new HashSet<>();
+
+    /** The mirrored tables whose rows from this source now fill another, into which its peers have renamed theirs. */
+    private final Set<Integer> mergedTableIds = new HashSet<>();
+
     private final Map<String, Result> results = new TreeMap<>();
 
     private PublicationReconciler(Input input, CatalogEditor editor) {
@@ -102,7 +110,7 @@ public final class PublicationReconciler {
         hasSameSources =
                 input.previousCatalog != null && input.previousCatalog.sources().equals(base.sources());
         input.mappings.values().stream()
-                .sorted(Comparator.comparing(mapping -> !UNPUBLISHED.equals(mapping.problem())))
+                .sorted(Comparator.comparing(mapping -> !isUnpublished(mapping)))
                 .forEach(mapping -> mappingsByOid.put(mapping.source().oid(), mapping));
     }
 
@@ -121,16 +129,22 @@ public final class PublicationReconciler {
         input.publication.partitions().stream()
                 .filter(this::isMirroredPartition)
                 .forEach(tables::add);
-        tables.forEach(table -> claimTable(table, isRenamed(table) ? 0 : getPreviousTableId(table)));
+        tables.forEach(this::claimNamesake);
+        tables.stream().filter(table -> !isRenamed(table)).forEach(this::claimPreviousTable);
         claimByName(tables.stream()
                 .filter(table -> !tableIdsByOid.containsKey(table.oid()))
                 .toList());
-        tables.forEach(table -> claimTable(table, getPreviousTableId(table)));
+        tables.forEach(this::claimPreviousTable);
         tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).forEach(this::claimByFormerName);
         for (PublishedTable table : tables) {
             int previousId = getPreviousTableId(table);
             int tableId = tableIdsByOid.getOrDefault(table.oid(), previousId);
-            if (isRenamed(table) && tableId != previousId && !wasUnmirrorable(table)) {
+            if (!isRenamed(table) || tableId == previousId || wasUnmirrorable(table)) {
+                continue;
+            }
+            if (repeatsRename(table, tableId)) {
+                mergedTableIds.add(previousId);
+            } else {
                 GrantRevoker.restrictTable(editor, base, previousId, tableId);
             }
         }
@@ -172,14 +186,51 @@ public final class PublicationReconciler {
 
     /** Another source can have replaced the mirrored table. */
     private int findCurrentTableId(TableMapping mapping) {
-        if (base.tables().containsKey(mapping.tableId())) {
-            return mapping.tableId();
+        return TableReplacement.findCurrentId(base, mapping.tableId());
+    }
+
+    /** Gives a table the mirrored table that stands for its name, even if another of the source's tables has filled that. */
+    private void claimNamesake(PublishedTable table) {
+        int previousId = getPreviousTableId(table);
+        TableDefinition previous = base.tables().get(previousId);
+        boolean isNewName = previous == null || isRenamed(table);
+        int namesakeId = previous != null
+                        && BindingRegistry.formatName(previous.schema()).equals(table.formatName())
+                ? previousId
+                : findNamesakeId(table);
+        TableOrigin origin = base.bindings().getOrigin(namesakeId);
+        boolean isSourceName = origin.groups().stream()
+                .anyMatch(group -> group.binding().name().equals(table.formatName()));
+        // Such a source is about to rename this table as its peers have, which then needs no load.
+        boolean isAwaited = origin.awaitedSourceIds().contains(input.sourceId)
+                && listPeerNames(previousId).stream().anyMatch(name -> !name.equals(table.formatName()));
+        if (isNewName
+                ? isSourceName || origin.formerNames().contains(table.formatName())
+                : isSourceName && !isAwaited) {
+            claimTable(table, namesakeId);
         }
-        return base.bindings().origins().entrySet().stream()
-                .filter(entry -> entry.getValue().formerTableIds().contains(mapping.tableId()))
-                .mapToInt(Map.Entry::getKey)
-                .findFirst()
-                .orElse(0);
+        ReleasedName released = isNewName ? NameSuccession.findReleasedName(base, table) : null;
+        if (released != null && released.isAliased() && namesakeId == 0) {
+            claimTable(table, TableReplacement.findCurrentId(base, released.tableId()));
+        }
+    }
+
+    private void claimPreviousTable(PublishedTable table) {
+        if (!isRenamed(table) || !base.bindings().droppedTables().containsKey(table.formatName())) {
+            claimTable(table, getPreviousTableId(table));
+        }
+    }
+
+    /** RELOAD TABLE declares that tables which the shards have renamed differently are unrelated. */
+    private boolean isSplitByReload(PublishedTable table) {
+        TableMapping previous = mappingsByOid.get(table.oid());
+        int tableId = getPreviousTableId(table);
+        return previous != null
+                && tableId != 0
+                && previous.reloadCount() != input.reloadCounts.applyAsInt(tableId)
+                && tableId != findNamesakeId(table)
+                && MirroredTable.hasDivergentNames(
+                        new TableOrigin.Builder(base.bindings().getOrigin(tableId), base), table.formatName());
     }
 
     private SortedMap<Integer, Integer> findTableIds(PublishedTable table) {
@@ -206,11 +257,26 @@ public final class PublicationReconciler {
         return namesake == null ? 0 : namesake.schema().id();
     }
 
-    /** Handles a table that is new to this source, and that the other shards have already renamed. */
+    /** Returns whether other shards have renamed a table as this one was, and so given the name to {@code tableId}. */
+    private boolean repeatsRename(PublishedTable table, int tableId) {
+        TableOrigin origin = base.bindings().getOrigin(tableId);
+        return origin.formerNames()
+                        .contains(Objects.requireNonNull(mappingsByOid.get(table.oid()))
+                                .source()
+                                .formatName())
+                && input.mappings.values().stream().noneMatch(mapping -> mapping.tableId() == tableId);
+    }
+
+    /**
+     * Handles a table that is new to this source, and that the other shards have already swapped in. Unless the mirrored table
+     * awaits this source, the two can share only a temporary name.
+     */
     private void claimByFormerName(PublishedTable table) {
         if (!base.bindings().droppedTables().containsKey(table.formatName())) {
             base.bindings().origins().forEach((tableId, origin) -> {
-                if (origin.formerNames().contains(table.formatName()) && origin.findBinding(input.sourceId) == null) {
+                if (origin.formerNames().contains(table.formatName())
+                        && origin.findBinding(input.sourceId) == null
+                        && origin.awaitedSourceIds().contains(input.sourceId)) {
                     claimTable(table, tableId);
                 }
             });
@@ -220,6 +286,7 @@ public final class PublicationReconciler {
     private void claimTable(PublishedTable table, int tableId) {
         if (base.tables().containsKey(tableId)
                 && !tableIdsByOid.containsKey(table.oid())
+                && !(tableId == getPreviousTableId(table) && isSplitByReload(table))
                 && claimedTableIds.add(tableId)) {
             tableIdsByOid.put(table.oid(), tableId);
         }
@@ -241,7 +308,7 @@ public final class PublicationReconciler {
                 return new Result(TableMapping.createUnmirrored(table, exception.getMessage()));
             }
         }
-        boolean wasMember = previous == null
+        boolean wasMember = (previous == null || ATTACHED.equals(previous.problem()))
                 ? isMember(table, input.mappings.values().stream().map(TableMapping::source))
                 : previous.wasMember();
         return new TableReconciler(input, editor, tableId, table).reconcileTable(previous, wasMember);
@@ -265,14 +332,15 @@ public final class PublicationReconciler {
     /** A table that an operator has dropped stays dropped under a new name too, and so do its detached partitions. */
     private boolean isDropped(PublishedTable table, @Nullable TableMapping previous) {
         Map<String, Set<String>> dropped = base.bindings().droppedTables();
-        Set<String> formerExclusions =
-                previous == null ? null : dropped.get(previous.source().formatName());
+        Set<String> formerExclusions = previous == null || succeedsMirroredTable(table)
+                ? null
+                : dropped.get(previous.source().formatName());
         if (previous != null
                 && previous.tableId() != 0
                 && !base.tables().containsKey(previous.tableId())
                 && base.bindings().origins().values().stream()
                         .allMatch(origin -> origin.findBinding(input.sourceId) == null)
-                && !UNPUBLISHED.equals(previous.problem())) {
+                && !isUnpublished(previous)) {
             // For an earlier release, the mapping of a table that no longer exists was the record of the drop.
             formerExclusions = Objects.requireNonNullElse(formerExclusions, Set.of());
         }
@@ -289,6 +357,11 @@ public final class PublicationReconciler {
         return formerExclusions != null || dropped.containsKey(table.formatName());
     }
 
+    private boolean succeedsMirroredTable(PublishedTable table) {
+        ReleasedName released = NameSuccession.findReleasedName(base, table);
+        return released != null && isRenamed(table);
+    }
+
     private int createTable(PublishedTable table, @Nullable TableMapping previous) {
         if (table.keyProblem() != null && !table.hasPublishedKey()) {
             throw new LivemirrorException(SqlState.INVALID_TABLE_DEFINITION, "it " + table.keyProblem());
@@ -301,7 +374,10 @@ public final class PublicationReconciler {
                 new TableOrigin.Builder(editor.getBindings().getOrigin(tableId), base);
         // These sources keep the table's rows in another mirrored table until they run the same migration.
         origin.awaitedSourceIds.addAll(findTableIds(table).keySet());
-        if (previous != null) {
+        TableDefinition predecessor = base.tables().get(getPreviousTableId(table));
+        if (previous != null && predecessor != null && !isSplitByReload(table)) {
+            editor.putTable(Objects.requireNonNull(editor.getCatalog().tables().get(tableId))
+                    .withReferenceSource(predecessor.referenceSourceName()));
             origin.awaitedSourceIds.addAll(
                     new TableOrigin.Builder(base.bindings().getOrigin(findCurrentTableId(previous)), base)
                             .bindings.keySet());
@@ -342,19 +418,25 @@ public final class PublicationReconciler {
         List<PublishedTable> published = input.publication.tables();
         boolean wasMember = mapping.wasMember()
                 || isMember(mapping.source(), input.mappings.values().stream().map(TableMapping::source));
-        if (isMember(mapping.source(), published.stream().filter(PublishedTable::isPartitioned))
-                || (wasMember && !isMember(mapping.source(), published.stream()))) {
-            if (origin.bindings.keySet().equals(Set.of(input.sourceId)) && !input.hasIrreplaceableRows.test(tableId)) {
-                TableReplacement.removeUnreferencedTable(editor, tableId);
-            }
-        } else if (input.reloadCounts.applyAsInt(tableId) == mapping.reloadCount()) {
+        boolean isAttached = isMember(mapping.source(), published.stream().filter(PublishedTable::isPartitioned));
+        String problem = isAttached ? ATTACHED : UNPUBLISHED;
+        boolean isMerged = mergedTableIds.contains(tableId);
+        boolean isFilledByPeer = !listPeerNames(tableId).isEmpty();
+        if ((isAttached || isMerged || (wasMember && !isMember(mapping.source(), published.stream())))
+                && !problem.equals(mapping.problem())
+                && !isFilledByPeer
+                && !input.hasIrreplaceableRows.test(tableId)
+                && TableReplacement.removeUnreferencedTable(editor, tableId)) {
+            return;
+        }
+        if (input.reloadCounts.applyAsInt(tableId) == mapping.reloadCount() && !(isMerged && isFilledByPeer)) {
             origin.bindings.put(
                     input.sourceId,
                     origin.bindings
                             .getOrDefault(input.sourceId, TableBinding.NONE)
-                            .withProblem(name, UNPUBLISHED, false));
+                            .withProblem(name, problem, false));
             editor.putOrigin(tableId, origin.build());
-            results.put(name, new Result(mapping.withProblem(tableId, UNPUBLISHED)));
+            results.put(name, new Result(mapping.withProblem(tableId, problem)));
         }
     }
 
@@ -367,12 +449,34 @@ public final class PublicationReconciler {
             if (!mappedIds.contains(tableId)) {
                 TableOrigin.Builder origin = new TableOrigin.Builder(stored, base);
                 origin.validFromMicros.remove(input.sourceId, TableOrigin.UNSEEN);
-                if (origin.bindings.remove(input.sourceId) != null) {
+                TableBinding removed = origin.bindings.remove(input.sourceId);
+                if (removed != null) {
+                    // Otherwise the mirrored table would seem to have a name that an operator chose.
+                    if (!origin.bindings.isEmpty()
+                            && origin.bindings.values().stream()
+                                    .noneMatch(binding -> binding.name().equals(removed.name()))) {
+                        origin.formerNames.add(removed.name());
+                    }
                     origin.validFromMicros.merge(input.sourceId, input.nextMicros.getAsLong(), Math::max);
                 }
                 editor.putOrigin(tableId, origin.build());
             }
         });
+    }
+
+    /** Returns the names of the tables from which other sources fill the mirrored table. */
+    private List<String> listPeerNames(int tableId) {
+        return base.bindings().getOrigin(tableId).groups().stream()
+                .filter(group -> group.binding().published()
+                        && group.sourceIds().stream()
+                                .anyMatch(id ->
+                                        id != input.sourceId && base.sources().containsKey(id)))
+                .map(group -> group.binding().name())
+                .toList();
+    }
+
+    private static boolean isUnpublished(TableMapping mapping) {
+        return UNPUBLISHED.equals(mapping.problem()) || ATTACHED.equals(mapping.problem());
     }
 
     private boolean isStaged() {

@@ -1,11 +1,11 @@
 package io.livemirror.connector.postgres.schema;
 
 import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.RowMask;
 import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.connector.postgres.schema.PublicationReconciler.Input;
 import io.livemirror.connector.postgres.schema.PublicationReconciler.Result;
@@ -80,8 +80,15 @@ final class TableReconciler {
                     mirrored.definition,
                     table.columns().stream().map(PublishedColumn::name).toList());
         }
+        NameSuccession succession = new NameSuccession(catalog, input.sourceId(), mirrored, table);
+        succession.followName();
         boolean isUnseen = Objects.equals(mirrored.origin.validFromMicros.get(input.sourceId()), TableOrigin.UNSEEN);
         ColumnMatcher matcher = new ColumnMatcher(mirrored, table, previous);
+        AmbiguousColumns ambiguous = new AmbiguousColumns(mirrored, previous);
+        int reloadCount = input.reloadCounts().applyAsInt(tableId);
+        if (previous != null && previous.reloadCount() != reloadCount) {
+            matcher.separateColumns(ambiguous.listSeparableIds());
+        }
         Map<Integer, String> transientNames = input.transientNames().getOrDefault(table.oid(), Map.of());
         // A pushed source can have filled the column that a new match would drop.
         Map<Integer, Integer> columnIds = matcher.matchColumns(
@@ -104,9 +111,16 @@ final class TableReconciler {
                 }
             }
         }
-        TableBinding binding = putBinding(columnIds, typeProblems, problem);
+        Map<Integer, String> columnProblems = new HashMap<>(typeProblems);
+        for (PublishedColumn column : table.columns()) {
+            int columnId = columnIds.getOrDefault(column.number(), 0);
+            String ambiguity = ambiguous.findProblem(column, columnId);
+            if (ambiguity != null) {
+                columnProblems.put(columnId, ambiguity);
+            }
+        }
+        TableBinding binding = putBinding(columnIds, columnProblems, problem);
         mirrored.updateVisibleColumns(keyColumnIds);
-        followName();
         // The source enforces NOT NULL. Here it would reject the whole source's batches during a migration.
         for (ColumnSchema column : mirrored.editor.getColumns()) {
             if (!column.nullable() && !keyColumnIds.contains(column.id())) {
@@ -117,7 +131,6 @@ final class TableReconciler {
             columnIds.put(PublishedColumn.TABLE_OID.number(), mirrored.findMemberColumnId());
         }
 
-        int reloadCount = input.reloadCounts().applyAsInt(tableId);
         List<Layout> layouts = new ArrayList<>(Layout.listCurrent(table));
         Set<Integer> staleColumnIds = new HashSet<>();
         int ambiguousXid = 0;
@@ -172,6 +185,7 @@ final class TableReconciler {
                 || !fills.isEmpty()
                 || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));
         matcher.getLineage().updateViews(catalog, tableId, input.sourceId(), input.copyFinder());
+        succession.updateReferences(tableId);
         if (previous != null) {
             LabelLineage.updateViews(catalog, input.sourceId(), previous.source(), table);
         }
@@ -198,11 +212,11 @@ final class TableReconciler {
     }
 
     private TableBinding putBinding(
-            Map<Integer, Integer> columnIds, Map<Integer, String> typeProblems, @Nullable String problem) {
+            Map<Integer, Integer> columnIds, Map<Integer, String> columnProblems, @Nullable String problem) {
         List<TableBinding.Column> columns = new ArrayList<>();
         for (PublishedColumn column : table.columns()) {
             int columnId = columnIds.getOrDefault(column.number(), 0);
-            columns.add(new TableBinding.Column(column.name(), column.type(), columnId, typeProblems.get(columnId)));
+            columns.add(new TableBinding.Column(column.name(), column.type(), columnId, columnProblems.get(columnId)));
         }
         for (String name : table.unpublishedNames()) {
             columns.add(new TableBinding.Column(
@@ -381,19 +395,15 @@ final class TableReconciler {
         return null;
     }
 
-    private void followName() {
-        if (mirrored.oldBinding.published() && !mirrored.oldBinding.name().equals(table.formatName())) {
-            mirrored.origin.formerNames.add(mirrored.oldBinding.name());
-        }
-        if (mirrored.isAlterable()
-                && !mirrored.oldBinding.name().equals(table.formatName())
-                && mirrored.oldBinding.name().equals(BindingRegistry.formatName(mirrored.definition.schema()))) {
-            Catalog current = catalog.getCatalog();
-            if (current.findTable(table.schemaName(), table.name()) == null
-                    && current.findView(table.schemaName(), table.name()) == null) {
-                mirrored.editor.moveTable(table.schemaName(), table.name());
-                catalog.addSchema(table.schemaName());
-            }
+    /** Makes queries fail while the rows that this source supplies may not belong under {@code mirroredName}. */
+    private void updateAwaitedSources(String mirroredName) {
+        boolean hasOtherName = !table.formatName().equals(mirroredName);
+        if (hasOtherName && MirroredTable.hasDivergentNames(mirrored.origin, table.formatName())) {
+            mirrored.origin.awaitedSourceIds.add(input.sourceId());
+        } else if (!hasOtherName
+                || input.publication().tables().stream()
+                        .noneMatch(other -> other.formatName().equals(mirroredName))) {
+            mirrored.origin.awaitedSourceIds.remove(input.sourceId());
         }
     }
 
@@ -451,8 +461,9 @@ final class TableReconciler {
             mirrored.origin.validFromMicros.merge(
                     input.sourceId(), input.nextMicros().getAsLong(), Math::max);
         }
-        mirrored.origin.awaitedSourceIds.remove(input.sourceId());
-        catalog.putTable(mirrored.editor.build());
+        TableDefinition definition = mirrored.editor.build();
+        updateAwaitedSources(BindingRegistry.formatName(definition.schema()));
+        catalog.putTable(definition);
         catalog.putOrigin(tableId, mirrored.origin.build());
     }
 

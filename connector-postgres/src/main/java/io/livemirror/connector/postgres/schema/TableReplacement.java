@@ -8,10 +8,23 @@ import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import java.util.Map;
 
 /** Replaces a mirrored table whose stored rows cannot follow a change, and keeps everything that refers to it. */
 final class TableReplacement {
     private TableReplacement() {}
+
+    /** Returns {@code tableId}, the table that has replaced it, or 0 if it was dropped. */
+    static int findCurrentId(Catalog catalog, int tableId) {
+        if (catalog.tables().containsKey(tableId)) {
+            return tableId;
+        }
+        return catalog.bindings().origins().entrySet().stream()
+                .filter(entry -> entry.getValue().formerTableIds().contains(tableId))
+                .mapToInt(Map.Entry::getKey)
+                .findFirst()
+                .orElse(0);
+    }
 
     /** Removes the table {@code oldId}, and makes its views, grants and reload counts refer to {@code newId}. */
     static void moveReferences(CatalogEditor editor, int oldId, int newId) {
@@ -40,7 +53,8 @@ final class TableReplacement {
         removeTable(editor, oldId);
     }
 
-    static void removeUnreferencedTable(CatalogEditor editor, int tableId) {
+    /** Returns false if a view or a grant refers to the table, which then stays. */
+    static boolean removeUnreferencedTable(CatalogEditor editor, int tableId) {
         Catalog catalog = editor.getCatalog();
         if (catalog.views().values().stream()
                         .noneMatch(view -> view.referencedRelationIds().contains(tableId))
@@ -48,7 +62,9 @@ final class TableReplacement {
                         .flatMap(role -> role.grants().stream())
                         .noneMatch(grant -> grant.objectId() == tableId)) {
             removeTable(editor, tableId);
+            return true;
         }
+        return false;
     }
 
     private static void removeTable(CatalogEditor editor, int tableId) {
