@@ -212,7 +212,7 @@ final class MigrationModel {
             PublicationReconciler.Input input = new PublicationReconciler.Input(
                     sourceId,
                     new Publication(published, List.of(), null),
-                    new MemberSizes(Set.of(), Set.of(), 0, 0),
+                    new MemberSizes(Set.of(), Set.of(), 0, 0, Map.of()),
                     mappings,
                     null,
                     Map.of(),
