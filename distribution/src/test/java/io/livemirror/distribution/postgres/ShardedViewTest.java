@@ -214,6 +214,22 @@ class ShardedViewTest extends TwoShardTestBase {
         assertThat(queryAs(role, "price")).containsExactly("100", "100");
     }
 
+    @Test
+    void backfillInOneTransactionIsFollowedButNoDropAndAddition() throws Exception {
+        for (Shard source : shards) {
+            alterItem(
+                    source,
+                    "ADD tmp int; UPDATE item SET tmp = price + 1; ALTER TABLE item DROP price; ALTER TABLE item RENAME tmp TO price",
+                    "DROP cost; ALTER TABLE item ADD cost int DEFAULT 1; UPDATE item SET cost = 2");
+        }
+        assertThat(queryShards("SELECT price FROM report")).containsExactly("101", "101");
+        assertColumnFails("cost", "has been dropped");
+        for (Shard source : shards) {
+            alterItem(source, "DROP price, ADD price int DEFAULT 1");
+            assertColumnFails("price", "has been dropped");
+        }
+    }
+
     private String createPriceReader(String prefix) throws Exception {
         String role = prefix + "_" + second.name();
         cluster.execute("CREATE ROLE %1$s; GRANT SELECT (id, price) ON item TO %1$s".formatted(role));

@@ -184,6 +184,9 @@ final class TableReconciler {
         storeTable(isUnseen
                 || !fills.isEmpty()
                 || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));
+        for (PublishedColumn column : input.sizes().renamedColumns().getOrDefault(table.oid(), List.of())) {
+            matcher.getLineage().addNewSuccessor(column.name(), columnIds.getOrDefault(column.number(), 0));
+        }
         matcher.getLineage().updateViews(catalog, tableId, input.sourceId(), input.copyFinder());
         succession.updateReferences(tableId);
         if (previous != null) {
