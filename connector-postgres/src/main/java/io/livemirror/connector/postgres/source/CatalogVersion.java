@@ -6,7 +6,8 @@ import java.util.stream.Stream;
 
 /**
  * A snapshot of a source, and a checksum of the versions of its catalog rows. VACUUM and ANALYZE look like DDL in the stream,
- * but keep those versions, so this tells them apart in one round trip. Temporary objects do not count.
+ * but keep those versions, so this tells them apart in one round trip. Temporary objects, and relations and types outside
+ * {@code scope}, do not count.
  *
  * @param settingsVersion changes when the server reads its configuration
  * @param startMicros the source's time before the snapshot
@@ -22,18 +23,22 @@ public record CatalogVersion(
         long startMicros,
         long endMicros,
         long lsn,
-        boolean hasDictionaries) {
-    private static final String TEMPORARY_TABLES = "(SELECT oid FROM temporary_tables)";
-    private static final String TEMPORARY_SCHEMAS = "(SELECT oid FROM temporary_schemas)";
+        boolean hasDictionaries,
+        CatalogScope scope) {
+    private static final String RELATIONS = "(SELECT unnest(relation_oids) FROM scope)";
+    private static final String ALL_NAMES = "(SELECT includes_all_names FROM scope) AND oid >= 16384";
 
     private static final String QUERY = Stream.of(
-                    "pg_class WHERE oid >= 16384 AND relpersistence <> 't'",
-                    "pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND attrelid NOT IN " + TEMPORARY_TABLES,
-                    "pg_index WHERE indrelid >= 16384 AND indrelid NOT IN " + TEMPORARY_TABLES,
-                    "pg_constraint WHERE oid >= 16384 AND connamespace NOT IN " + TEMPORARY_SCHEMAS,
-                    "pg_type WHERE oid >= 16384 AND typnamespace NOT IN " + TEMPORARY_SCHEMAS,
+                    "pg_class WHERE oid IN " + RELATIONS,
+                    "pg_class WHERE " + ALL_NAMES + " AND relpersistence <> 't'",
+                    "pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = ANY ((SELECT schema_oids FROM scope)::oid[])",
+                    "pg_attribute WHERE attnum > 0 AND attrelid IN " + RELATIONS,
+                    "pg_index WHERE indrelid IN " + RELATIONS,
+                    "pg_constraint WHERE conrelid IN " + RELATIONS,
+                    "pg_type WHERE oid IN (SELECT unnest(type_oids) FROM scope)",
+                    "pg_type WHERE " + ALL_NAMES + " AND typnamespace NOT IN (TABLE temporary_schemas)",
                     "pg_proc WHERE oid >= 16384",
-                    "pg_attrdef WHERE adrelid NOT IN " + TEMPORARY_TABLES,
+                    "pg_attrdef WHERE adrelid IN " + RELATIONS,
                     "pg_enum",
                     "pg_inherits",
                     "pg_namespace",
@@ -48,7 +53,8 @@ public record CatalogVersion(
                     Collectors.joining(
                             ", ",
                             """
-                    WITH temporary_tables AS (SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence = 't'),
+                    WITH scope AS MATERIALIZED (SELECT ?::text::oid[] AS relation_oids, ?::text::oid[] AS type_oids, ?::text::oid[] AS schema_oids,
+                                                       ?::bool AS includes_all_names),
                          temporary_schemas AS (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'))
                     SELECT pg_current_snapshot(), (extract(epoch FROM now()) * 1000000)::int8,
                            (extract(epoch FROM clock_timestamp()) * 1000000)::int8,
@@ -62,25 +68,29 @@ public record CatalogVersion(
     private static final String QUERY_WITHOUT_DICTIONARIES = QUERY.formatted("");
     private static final String QUERY_WITH_DICTIONARIES = QUERY.formatted(", " + formatChecksum("pg_ts_dict"));
 
-    public static CatalogVersion read(SourceConnection connection) throws SQLException {
-        return read(connection, "", "", false);
+    static CatalogVersion read(SourceConnection connection, CatalogScope scope) throws SQLException {
+        return read(connection, scope, "", "", false);
     }
 
     /** Returns the current version. The server reads no catalog row if no transaction has ended since this one. */
     CatalogVersion readNext(SourceConnection connection) throws SQLException {
-        return read(connection, snapshotText, checksum, hasDictionaries);
+        return read(connection, scope, snapshotText, checksum, hasDictionaries);
     }
 
     boolean hasSameCatalog(CatalogVersion other) {
         return checksum.equals(other.checksum) && settingsVersion.equals(other.settingsVersion);
     }
 
-    private static String formatChecksum(String rows) {
+    static String formatChecksum(String rows) {
         return "(SELECT sum(hashtextextended(xmin::text, 0)) FROM " + rows + ")";
     }
 
     private static CatalogVersion read(
-            SourceConnection connection, String knownSnapshot, String knownChecksum, boolean readsDictionaries)
+            SourceConnection connection,
+            CatalogScope scope,
+            String knownSnapshot,
+            String knownChecksum,
+            boolean readsDictionaries)
             throws SQLException {
         CatalogVersion version = connection
                 .queryRows(
@@ -93,11 +103,16 @@ public record CatalogVersion(
                                 row.getLong(2),
                                 row.getLong(3),
                                 ReplicationSlot.parseLsn(row.getString(4)),
-                                row.getBoolean(7)),
+                                row.getBoolean(7),
+                                scope),
+                        scope.relationOids(),
+                        scope.typeOids(),
+                        scope.schemaOids(),
+                        scope.includesAllNames(),
                         knownSnapshot,
                         knownChecksum)
                 .getFirst();
-        return version.hasDictionaries && !readsDictionaries ? read(connection, "", "", true) : version;
+        return version.hasDictionaries && !readsDictionaries ? read(connection, scope, "", "", true) : version;
     }
 
     /** Returns whether the snapshot follows the commit or the heartbeat at {@code boundaryLsn} with the time {@code micros}. */

@@ -36,6 +36,10 @@ final class DroppedMemberFinder {
             UNION ALL
             SELECT oid::int8, 2147483647 FROM pg_class WHERE oid >= 16384 AND (relkind IN ('i', 'I') OR relpersistence = 't')""";
 
+    /** The catalog's checksum omits a relation that is unpublished at both readings. */
+    private static final String WATCHED_CHECKSUM_QUERY = "SELECT "
+            + CatalogVersion.formatChecksum("pg_attribute WHERE attrelid IN (SELECT unnest(?::int8[]::oid[]))");
+
     private record OidRange(long first, long size) {
         Stream<OidRange> splitRange() {
             long partSize = size / SUBRANGE_COUNT;
@@ -55,14 +59,17 @@ final class DroppedMemberFinder {
 
     private Set<Long> existingOids = Set.of();
 
-    /** Whether a reading has seen each watched relation, so that its drop will change the catalog's checksum. */
+    /** Whether a reading has seen each watched relation, so that its drop will change {@link #watchedChecksum}. */
     private boolean hasSeenWatched = true;
 
     private boolean hasParents;
+    private String watchedChecksum = "";
+    private boolean hasAlteredRelations;
 
     /** Takes each of a session's readings in order, and returns the published relations that can have had such a member. */
     Set<Long> findParents(SourceConnection connection, Publication publication, boolean hasNewCatalog)
             throws SQLException {
+        hasAlteredRelations = false;
         if (hasNewCatalog) {
             hasParents = !filterOids(connection, publication.listRelationOids(), "relhassubclass")
                     .isEmpty();
@@ -70,7 +77,11 @@ final class DroppedMemberFinder {
             return Set.of();
         }
         boolean hasNewOids = findNewOids(connection);
-        boolean hasUnexplainedDrop = (hasNewOids || hasNewCatalog || !hasSeenWatched) && removeDroppedOids(connection);
+        String previousChecksum = watchedChecksum;
+        watchedChecksum = readWatchedChecksum(connection);
+        hasAlteredRelations = !watchedChecksum.equals(previousChecksum);
+        boolean hasUnexplainedDrop = (hasNewOids || hasNewCatalog || hasAlteredRelations || !hasSeenWatched)
+                && removeDroppedOids(connection);
         if (hasNewCatalog) {
             explainedCounts = readExplainedCounts(connection, publication);
         }
@@ -80,6 +91,19 @@ final class DroppedMemberFinder {
         InheritanceIndexes.skipObsoleteRows(connection);
         return InheritanceIndexes.countLinks(connection, "inhparent", publication.listRelationOids())
                 .keySet();
+    }
+
+    /** Returns whether the last {@link #findParents} found DDL on a relation with an invisible link. */
+    boolean hasAlteredRelations() {
+        return hasAlteredRelations;
+    }
+
+    private String readWatchedChecksum(SourceConnection connection) throws SQLException {
+        long[] oids = watchedOids.stream()
+                .filter(knownOids::contains)
+                .mapToLong(Long::longValue)
+                .toArray();
+        return oids.length == 0 ? "" : connection.queryText(WATCHED_CHECKSUM_QUERY, (Object) oids);
     }
 
     private boolean findNewOids(SourceConnection connection) throws SQLException {

@@ -86,13 +86,21 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                  AND CASE c.relreplident WHEN 'i' THEN k.indisreplident ELSE k.indisprimary END
             ORDER BY 2, 3""";
 
+    /** The recursive step that adds the types whose values those of {@code contained} have. */
+    static final String CONTAINED_TYPES = """
+            SELECT part.oid FROM contained JOIN pg_type t ON t.oid = contained.oid CROSS JOIN LATERAL (
+                SELECT t.typelem UNION ALL SELECT t.typbasetype
+                UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = t.typrelid AND f.attnum > 0
+                UNION ALL SELECT r.rngsubtype FROM pg_range r WHERE t.oid IN (r.rngtypid, r.rngmultitypid)) part(oid)""";
+
     /**
      * The first recursion follows a domain to its base type, and the second finds the types whose text a value contains.
      * Only its partitions have the value that a partitioned table's older rows have in a new column. Version 18 can
      * publish stored generated columns. Others are evaluated with this role's privileges, so only if no other role
      * controls their code.
      */
-    private static final String COLUMNS_QUERY = PUBLISHED_RELATIONS + """
+    private static final String COLUMNS_QUERY =
+            PUBLISHED_RELATIONS + """
             , typed AS (
                 SELECT a.attrelid, a.attnum, a.attname, a.atttypid, a.atttypmod, a.xmin::text AS row_version,
                        CASE WHEN a.atthasmissing THEN array_to_string(a.attmissingval, '') ELSE m.missing_value END AS missing_value,
@@ -125,10 +133,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                         WITH RECURSIVE contained(oid) AS (
                             SELECT y.oid
                             UNION
-                            SELECT part.oid FROM contained JOIN pg_type t ON t.oid = contained.oid CROSS JOIN LATERAL (
-                                SELECT t.typelem UNION ALL SELECT t.typbasetype
-                                UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = t.typrelid AND f.attnum > 0
-                                UNION ALL SELECT r.rngsubtype FROM pg_range r WHERE t.oid IN (r.rngtypid, r.rngmultitypid)) part(oid)),
+                            %s),
                         naming AS (SELECT typname FROM contained JOIN pg_type USING (oid)
                                    WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^reg')
                         SELECT 'enum value ' || e.oid || ':' || e.xmin FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
@@ -158,7 +163,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                             UNION ALL SELECT 'dictionary', objid, objid::regdictionary::text FROM pg_depend WHERE classid = 'pg_ts_dict'::regclass
                             UNION ALL SELECT 'config', oid, oid::regconfig::text FROM pg_ts_config) named(kind, oid, name)
                         WHERE oid >= 16384 AND EXISTS (TABLE naming) AND (SELECT string_agg(typname, ' ') FROM naming) ~ kind) END AS versions
-            FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' WHERE %s ORDER BY 1, 2""".formatted(ObjectNames.SET_SEARCH_PATH);
+            FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' WHERE %s ORDER BY 1, 2""".formatted(CONTAINED_TYPES, ObjectNames.SET_SEARCH_PATH);
 
     /** Returns whether the connection's open REPEATABLE READ transaction sees exactly the definition {@code table}. */
     public static boolean hasTable(SourceConnection connection, String name, PublishedTable table) throws SQLException {
@@ -171,7 +176,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
     /** Reads the relations {@code oids} as if the publication had no others, or all if there are none. */
     private static Publication readInTransaction(SourceConnection connection, String name, long[] oids)
             throws SQLException {
-        CatalogVersion version = CatalogVersion.read(connection);
+        CatalogVersion version = CatalogVersion.read(connection, CatalogScope.readScope(connection, name, oids));
         requireAllOperations(connection, name);
         SourceTypes types = new SourceTypes(connection);
         Map<Integer, List<PublishedColumn>> columnsByOid = new HashMap<>();

@@ -56,6 +56,13 @@ public final class TransientMemberDetector {
         CatalogVersion version = publication.version();
         List<Detection> detections = new ArrayList<>();
         boolean hasNewCatalog = previous == null || !version.hasSameCatalog(previous);
+        if (previous == null || !version.snapshot().equals(previous.snapshot())) {
+            Set<Long> oids = droppedMembers.findParents(connection, publication, hasNewCatalog);
+            if (!oids.isEmpty()) {
+                detections.add(new Detection(oids, HeartbeatEmitter.readClockMicros(connection)));
+            }
+            hasNewCatalog |= droppedMembers.hasAlteredRelations();
+        }
         if (hasNewCatalog) {
             Set<Trace> traces = Set.copyOf(connection.queryRows(
                     TRACES_QUERY,
@@ -71,12 +78,6 @@ public final class TransientMemberDetector {
                 detections.add(new Detection(oids, HeartbeatEmitter.readClockMicros(connection)));
             }
             knownTraces = traces;
-        }
-        if (previous == null || !version.snapshot().equals(previous.snapshot())) {
-            Set<Long> oids = droppedMembers.findParents(connection, publication, hasNewCatalog);
-            if (!oids.isEmpty()) {
-                detections.add(new Detection(oids, HeartbeatEmitter.readClockMicros(connection)));
-            }
         }
         previous = version;
         return detections;
