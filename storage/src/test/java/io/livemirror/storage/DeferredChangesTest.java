@@ -84,6 +84,18 @@ class DeferredChangesTest extends ReplicaPairTest {
     }
 
     @Test
+    void checkpointWithACorruptFileServesItsOtherTables() throws IOException {
+        corruptObjects(fileKeysByTableId.get(TABLE_ID), 1);
+        pair.follower.restartStore();
+
+        try (SnapshotPin pin = pair.follower.engine.pinCheckpoint(7, pair.getWatermark())) {
+            source.assertSnapshot(pin, source.getSchema(OTHER_ID));
+            assertThat(pin.findCorruption(OTHER_ID)).isNull();
+            assertThat(pin.findCorruption(TABLE_ID)).contains("restore that object");
+        }
+    }
+
+    @Test
     void restoresFirstIfReplayFindsTheDamage() throws IOException {
         Map<String, byte[]> originals = corruptObjects(fileKeysByTableId.get(TABLE_ID), 0.8);
         pair.uploader.restartStore();

@@ -70,6 +70,7 @@ final class CheckpointRestorer {
             readObject(name, reader::applyObject);
         }
         if (!withIndex) {
+            context.snapshots().retainCorruptions();
             manifest.listDeferredTableIds()
                     .forEach(id -> context.snapshots().getCorruptions().put(id, TableCorruption.DEFERRED));
             return;

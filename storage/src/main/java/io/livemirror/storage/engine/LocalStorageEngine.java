@@ -96,9 +96,6 @@ public final class LocalStorageEngine implements StorageEngine {
             return null;
         }
         try (SourceStore store = restoreStore(sourceId, name.toString(), StoreListener.NONE, false)) {
-            if (store.hasUnreadableTable()) {
-                throw new IOException(store.findCorruption());
-            }
             return store.pinSnapshot(timestamp);
         }
     }

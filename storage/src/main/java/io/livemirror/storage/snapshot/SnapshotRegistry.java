@@ -24,6 +24,7 @@ public final class SnapshotRegistry {
     private final RetiredParts retiredParts = new RetiredParts();
     private final Map<Integer, TableCorruption> corruptionsByTableId = new ConcurrentHashMap<>();
     private final Map<Integer, String> pastCorruptionsByTableId = new ConcurrentHashMap<>();
+    private boolean retainsCorruptions;
     private final Map<Integer, Integer> slotsByTableId = new ConcurrentHashMap<>();
     private final Queue<Integer> freeSlots = new ArrayDeque<>();
     private final Set<Integer> definedTableIds = ConcurrentHashMap.newKeySet();
@@ -58,10 +59,15 @@ public final class SnapshotRegistry {
         return corruptionsByTableId;
     }
 
+    /** Keeps the errors current for the pins of a checkpoint, which outlive its store. */
+    public void retainCorruptions() {
+        retainsCorruptions = true;
+    }
+
     /** Records that a table is repaired, reloaded or dropped. Older pins still cannot read it. */
     public void endCorruption(int tableId) {
         TableCorruption corruption = corruptionsByTableId.get(tableId);
-        if (corruption != null) {
+        if (corruption != null && !retainsCorruptions) {
             pastCorruptionsByTableId.put(tableId, corruption.description());
             corruptionsByTableId.remove(tableId);
         }
