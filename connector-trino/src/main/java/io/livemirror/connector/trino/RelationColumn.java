@@ -1,11 +1,13 @@
 package io.livemirror.connector.trino;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.Type;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column of a relation.
@@ -25,12 +27,19 @@ public record RelationColumn(String name, String expression, int typeOid, int ty
         return type == null || TypeMapping.findTrinoType(type) == null
                 ? new RelationColumn(
                         trinoName,
-                        (DataType.INET.equals(type) ? "abbrev(%s)" : "%s::text")
-                                .formatted(SqlText.quoteIdentifier(name)),
+                        formatOutputText(SqlText.quoteIdentifier(name), type),
                         DataType.TEXT.getOid(),
                         -1,
                         false)
                 : new RelationColumn(trinoName, SqlText.quoteIdentifier(name), typeOid, typeModifier, false);
+    }
+
+    /** A cast to text adds the netmask of an inet, and removes the trailing spaces of a char. */
+    private static String formatOutputText(String column, @Nullable DataType type) {
+        if (type != null && type.kind() == TypeKind.CHAR) {
+            return "(CASE WHEN %1$s IS NOT NULL THEN concat(%1$s) END)".formatted(column);
+        }
+        return (DataType.INET.equals(type) ? "abbrev(%s)" : "%s::text").formatted(column);
     }
 
     Type toTrinoType() {

@@ -69,6 +69,21 @@ class TableScanTest {
     }
 
     @Test
+    void keepsTheTrailingSpacesOfAnUnboundedChar() throws Exception {
+        mirror.executeNative("CREATE VIEW padded AS SELECT id, (label || '  ')::bpchar AS code FROM item");
+        try {
+            assertThat(mirror.queryTrino("SELECT coalesce(code, 'none'), id FROM padded ORDER BY id"))
+                    .containsExactly("a  |1", "none|2", "b  |3");
+            assertThat(mirror.queryTrino("SELECT id FROM padded WHERE code IN ('a  ', 'b')"))
+                    .containsExactly("1");
+            assertThat(mirror.queryTrino("SELECT id FROM padded WHERE code > 'b'"))
+                    .containsExactly("3");
+        } finally {
+            mirror.executeNative("DROP VIEW padded");
+        }
+    }
+
+    @Test
     void readsNumericsOfDifferentScalesWithOnlyThePluginsLibraries() throws Exception {
         mirror.executeNative("CREATE VIEW mixed AS SELECT id, (ARRAY[1.5, 19.99, 7])[id] AS amount FROM item");
         try {
