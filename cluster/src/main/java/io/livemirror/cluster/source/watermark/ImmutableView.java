@@ -23,7 +23,12 @@ final class ImmutableView implements WatermarkView {
      * A source whose clock was {@code sourceClockMicros} at its last contact, which was between {@code contactMicros} and {@code
      * seenMicros} on this node's steady clock.
      */
-    record Source(SourceWatermark watermark, long contactMicros, long seenMicros, long sourceClockMicros) {}
+    record Source(
+            SourceWatermark watermark,
+            long contactMicros,
+            long seenMicros,
+            long sourceClockMicros,
+            @Nullable RecentContacts recentContacts) {}
 
     /** The median of the nodes' wall clocks is {@code medianWallOffsetMicros} ahead of this node's steady clock. */
     ImmutableView(
@@ -83,8 +88,16 @@ final class ImmutableView implements WatermarkView {
             }
             long silenceMicros = steadyMicros - source.contactMicros();
             longestSilenceMicros = Math.max(longestSilenceMicros, silenceMicros);
-            advancedMicros = Math.max(advancedMicros, source.sourceClockMicros() + silenceMicros);
+            long clockMicros = source.sourceClockMicros() + silenceMicros;
             long provenMicros = source.sourceClockMicros() + (steadyMicros - source.seenMicros());
+            RecentContacts recent = source.recentContacts();
+            long recentMicros =
+                    recent == null ? Long.MAX_VALUE : recent.computeClockBound(boundedSnapshotMicros, steadyMicros);
+            if (recent != null && recentMicros < clockMicros) {
+                clockMicros = recentMicros;
+                provenMicros = Math.min(provenMicros, recent.computeProvenClock(steadyMicros));
+            }
+            advancedMicros = Math.max(advancedMicros, clockMicros);
             if (provenMicros > highestProvenMicros) {
                 highestProvenMicros = provenMicros;
                 mostAdvancedSourceId = sourceId;

@@ -27,6 +27,9 @@ final class SourceReports {
     private long highestContactMicros;
     private SourceProgress.Contact latestContact = SourceProgress.INITIAL.contact();
     private long latestContactSeenMicros;
+    /** Null unless the horizon is far behind this source. */
+    private @Nullable RecentContacts recentContacts;
+
     private long catalogVersion;
     private final Map<Integer, Long> contactMicrosByNode = new HashMap<>();
     private ImmutableView.@Nullable Source published;
@@ -36,7 +39,7 @@ final class SourceReports {
     }
 
     /** Records a report whose last contact converts to {@code convertedMicros} on this node's steady clock. */
-    void put(int nodeId, ReplicaReport report, long convertedMicros, long nowMicros) {
+    void put(int nodeId, ReplicaReport report, long convertedMicros, long nowMicros, long horizonMicros) {
         if (report.serving() && !report.progress().contact().equals(latestContact)) {
             latestContact = report.progress().contact();
             latestContactSeenMicros = nowMicros;
@@ -48,6 +51,13 @@ final class SourceReports {
         contactMicrosByNode.put(nodeId, reportContactMicros);
         published = null;
         if (report.serving() && (highestServing == null || PROGRESS_ORDER.compare(report, highestServing) >= 0)) {
+            if (highestServing != null && report.recoveryEpoch() != highestServing.recoveryEpoch()) {
+                recentContacts = null;
+            }
+            recentContacts = report.progress().watermarkMicros() > horizonMicros + RecentContacts.WINDOW_MICROS
+                    ? RecentContacts.addContact(
+                            recentContacts, report.progress(), reportContactMicros, latestContactSeenMicros)
+                    : null;
             highestServing = report;
             highestContactMicros = reportContactMicros;
         }
@@ -111,7 +121,8 @@ final class SourceReports {
                             replicas),
                     contactMicros,
                     latestContactSeenMicros,
-                    report.progress().contact().sourceClockMicros());
+                    report.progress().contact().sourceClockMicros(),
+                    recentContacts);
         }
         return published;
     }

@@ -287,7 +287,8 @@ public final class WatermarkTable implements ClusterWatermarks {
                     nodeId,
                     report,
                     leader == null ? contactMicros : contactMicros + leader.offset.getMicros(leader.confirmationMicros),
-                    clock.getMicros());
+                    clock.getMicros(),
+                    horizonMicros);
         }
     }
 

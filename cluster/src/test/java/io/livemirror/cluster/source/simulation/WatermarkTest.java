@@ -36,6 +36,49 @@ class WatermarkTest {
     }
 
     @Test
+    void correctedClockStopsCountingWhileAnotherSourceIsSilent() {
+        try (SimulatedCluster cluster = startCluster()) {
+            cluster.senders.getLast().generates = false;
+            cluster.senders.getLast().sendsHeartbeats = false;
+            SimulatedSender live = cluster.senders.getFirst();
+            int[] sourceIds = {live.sourceId};
+            cluster.scheduler.runFor(2 * Scheduler.SECOND);
+            long startMicros = live.savedWatermarkMicros;
+            live.wallOffsetMicros = 1_000_000;
+            var watermarks = cluster.getNode(3).process.sourceNode.getWatermarks();
+            for (int count = 0; count < 50; count++) {
+                cluster.scheduler.runFor(100 * Scheduler.MILLISECOND);
+                live.wallOffsetMicros = 0;
+                WatermarkView view = watermarks.getCurrentView();
+                for (long micros = view.findSource(live.sourceId).watermarkMicros();
+                        micros > startMicros;
+                        micros -= 37_000) {
+                    long sequence = live.history.findSequenceAt(micros);
+                    if (sequence < live.savedSequence) {
+                        long ageMicros =
+                                (cluster.scheduler.getNowNanos() - live.savedNanos.get((int) sequence)) / 1_000;
+                        assertThat(view.computeLag(sourceIds, micros).lagMicros())
+                                .isGreaterThanOrEqualTo(ageMicros - ageMicros / 1_000);
+                    }
+                }
+            }
+
+            WatermarkView view = watermarks.getCurrentView();
+            WatermarkView.Lag lag =
+                    view.computeLag(sourceIds, view.findSource(live.sourceId).watermarkMicros());
+            assertThat(lag.lagMicros()).isLessThan(LIMIT_MICROS);
+            assertThat(lag.clockSkewMicros()).isLessThan(LIMIT_MICROS / 2);
+
+            live.wallOffsetMicros = 1_000_000;
+            cluster.scheduler.runFor(5 * Scheduler.SECOND);
+            view = watermarks.getCurrentView();
+            assertThat(view.computeLag(sourceIds, view.findSource(live.sourceId).watermarkMicros())
+                            .clockSkewMicros())
+                    .isGreaterThan(900_000);
+        }
+    }
+
+    @Test
     void backwardJumpOfAllClocksIsReportedAsLagUntilTheyCatchUp() {
         try (SimulatedCluster cluster = startCluster()) {
             // This source's watermark stops below the other's, whose later transactions the snapshot then excludes.
