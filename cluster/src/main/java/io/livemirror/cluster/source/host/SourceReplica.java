@@ -14,6 +14,7 @@ import io.livemirror.cluster.source.replay.CommittedLog;
 import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.cluster.source.watermark.ReplicaReport;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.log.raft.ApplicationState;
 import io.livemirror.log.raft.GroupRecovery;
 import io.livemirror.log.raft.RaftGroup;
@@ -38,6 +39,9 @@ final class SourceReplica {
     private static final long RESTORE_RETRY_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
     private static final long REPAIR_RETRY_MICROS = TimeUnit.SECONDS.toMicros(5);
+
+    /** An I/O error is reported until a restored store has run for this long, since catching up can take much longer. */
+    private static final long IO_ERROR_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     /** A replica with a larger backlog is recovering from a fault, or is too slow. The sender waits only for the faster one. */
     private static final long RECOVERING_BACKLOG_BYTES = 32 << 20;
@@ -68,6 +72,8 @@ final class SourceReplica {
     private @Nullable SourceStore publishedStore;
     private @Nullable String replayError;
     private boolean isReplayErrorCorruption;
+    private boolean isReplayErrorIo;
+    private long lastUnrestoredMicros;
     private boolean isUpToDate;
     private long smallBacklogMicros;
     private long nextRepairMicros = Long.MIN_VALUE;
@@ -167,6 +173,9 @@ final class SourceReplica {
         ControlWriter control = ingest.followLog(committed.getState());
         repairCorruption();
         updateSession();
+        if (session == null || session.findStore() == null) {
+            lastUnrestoredMicros = node.getClock().getMicros();
+        }
         long savedIndex = group.getCommitIndex();
         SourceState savedState = committed.getState();
         long backlogBytes = 0;
@@ -325,6 +334,14 @@ final class SourceReplica {
             node.setReplayFailure(failure);
         }
         replayError = message;
+        isReplayErrorIo = failure instanceof IOException
+                || (failure instanceof LivemirrorException error && error.getSqlState() == SqlState.IO_ERROR);
+    }
+
+    private @Nullable String findReportedReplayError() {
+        return isReplayErrorIo && node.getClock().getMicros() - lastUnrestoredMicros > IO_ERROR_TIMEOUT_MICROS
+                ? null
+                : replayError;
     }
 
     /** A replica that the placement has moved elsewhere serves until its replacements do. */
@@ -360,7 +377,7 @@ final class SourceReplica {
         if (error == null && corruption != null) {
             error = CORRUPTION_PREFIX + corruption;
         } else if (error == null) {
-            error = session == null || replayError != null ? replayError : session.getCheckpointError();
+            error = session == null || replayError != null ? findReportedReplayError() : session.getCheckpointError();
         }
         error = error == null ? recovery.findError() : error;
         error = error == null ? ingest.getAdmission().findError(node.getNodeId()) : error;

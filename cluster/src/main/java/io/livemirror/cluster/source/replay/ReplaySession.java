@@ -141,10 +141,18 @@ public final class ReplaySession {
             if (control != null && control.isFinishPending()) {
                 replayer.checkTables(control::recordTableCheck);
             }
-            boolean isDue = schedule.isDue(horizonMicros) && uploadTerm > 0;
-            checkpointDueMicros = isDue ? Math.min(checkpointDueMicros, clock.getMicros()) : Long.MAX_VALUE;
-            replayer.tick(horizonMicros, isDue && guard.permitsCheckpoint());
+            replayer.tick(horizonMicros, updateCheckpointDue(horizonMicros) && guard.permitsCheckpoint());
+        } else if (clock.getMicros() >= nextTickMicros) {
+            // The replay thread can be blocked in a read from a stalled object store.
+            updateCheckpointDue(horizonMicros);
         }
+    }
+
+    /** Returns whether this member should start a checkpoint. */
+    private boolean updateCheckpointDue(long horizonMicros) {
+        boolean isDue = schedule.isDue(horizonMicros) && uploadTerm > 0;
+        checkpointDueMicros = isDue ? Math.min(checkpointDueMicros, clock.getMicros()) : Long.MAX_VALUE;
+        return isDue;
     }
 
     /** Sets for how long a backup has been waiting for checkpoints, or 0. */

@@ -194,6 +194,22 @@ class FullLogTest {
     }
 
     @Test
+    void leaderWhoseReplayBlocksOnAStalledObjectStoreIsReplaced() {
+        SimulatedSender sender = cluster.addSender();
+        cluster.waitUntil("the source has a leader", cluster::isSettled);
+        scheduler.runFor(3 * Scheduler.SECOND);
+        SimulatedNode leader = cluster.findLeader(sender.sourceId);
+        leader.maximumBackgroundNanos = 100_000 * Scheduler.SECOND;
+        leader.maximumReplayNanos = 100_000 * Scheduler.SECOND;
+
+        for (int count = 0; count < 8; count++) {
+            scheduler.runFor(5 * Scheduler.SECOND);
+            assertThat(sender.isSaving()).isTrue();
+        }
+        assertThat(cluster.findLeader(sender.sourceId)).isNotEqualTo(leader);
+    }
+
+    @Test
     void newLeaderThatCannotReadTheLastCheckpointIsReplaced() {
         BulkSender sender = new BulkSender(cluster, false);
         cluster.moveSource(sender.sourceId, List.of(1, 2, 3));

@@ -1,0 +1,35 @@
+package io.livemirror.cluster.source.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplayErrorTest {
+    @Test
+    void objectStoreErrorEndsWhileTheRestoredReplicaCatchesUp() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+            int sourceId = cluster.addSender().sourceId;
+            cluster.moveSource(sourceId, List.of(1, 2, 3));
+            cluster.waitUntil("the source has a leader", cluster::isSettled);
+            cluster.scheduler.runFor(5 * Scheduler.SECOND);
+            cluster.senders.getFirst().generates = false;
+            cluster.senders.getFirst().sendsHeartbeats = false;
+            SimulatedNode follower = cluster.getNode(2);
+            follower.kill();
+            follower.start();
+            follower.objectStore.isUnreachable = true;
+            cluster.scheduler.runFor(15 * Scheduler.SECOND);
+            assertThat(cluster.findSourceError(sourceId)).startsWith("replay on node 2 failed");
+
+            follower.objectStore.isUnreachable = false;
+            long restoreCount = follower.restoreCount;
+            cluster.waitUntil("node 2 restores a checkpoint", () -> follower.restoreCount > restoreCount);
+            follower.maximumReplayNanos = 100_000 * Scheduler.SECOND;
+            cluster.scheduler.runFor(15 * Scheduler.SECOND);
+
+            assertThat(follower.isReady()).isFalse();
+            assertThat(cluster.findSourceError(sourceId)).isNull();
+        }
+    }
+}
