@@ -116,10 +116,16 @@ final class NameSuccession {
     }
 
     private void inheritReferences(ReleasedName name, Catalog current, int tableId) {
-        String sourceName = name.referenceSourceName();
-        editor.putTable(Objects.requireNonNull(current.tables().get(tableId))
-                .withReferenceSource(sourceName != null && isActive(base.findSource(sourceName)) ? sourceName : null));
         int oldId = TableReplacement.findCurrentId(current, name.tableId());
+        String sourceName = name.referenceSourceName();
+        if (sourceName != null && !isActive(base.findSource(sourceName))) {
+            sourceName = Objects.requireNonNull(current.tables().get(oldId)).referenceSourceName();
+        }
+        // A table keeps its own reference source, unless it can have inherited that under a temporary name.
+        if (sourceName != null || (released != null && released.mayBeTemporary())) {
+            editor.putTable(
+                    Objects.requireNonNull(current.tables().get(tableId)).withReferenceSource(sourceName));
+        }
         Set<Integer> viewIds = new ViewRetargeter(editor, oldId, tableId, mirrored).retargetViews(name.viewIds());
         if (released != null) {
             GrantRevoker.restrictViews(editor, tableId, viewIds);

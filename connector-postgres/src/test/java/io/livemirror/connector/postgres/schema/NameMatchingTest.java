@@ -142,6 +142,21 @@ class NameMatchingTest {
     }
 
     @Test
+    void copyKeepsItsOwnReferenceSource() {
+        setReferenceSource("u");
+        model.runOnAllShards("t>old u>t");
+        assertThat(model.findTable("t").referenceSourceName()).isEqualTo("shard_0");
+    }
+
+    @Test
+    void referenceSourceDoesNotPassThroughATemporaryName() {
+        setReferenceSource("t");
+        model.runOnAllShards("+a;+b t>tmp u>t tmp>u");
+        model.runOnAllShards("a>tmp b>a tmp>b");
+        assertThat(model.findTable("b").referenceSourceName()).isNull();
+    }
+
+    @Test
     void reusedNameInheritsNothingThatWasSetAfterItsRelease() {
         model.runOnAllShards("+import import>country");
         excludeColumn("country", "secret");
