@@ -101,7 +101,8 @@ NAMES = os.environ.get("MIGRATIONS", ",".join(MIGRATIONS)).split(",")
 TABLES = ("SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'p') AND NOT relispartition AND oid >= 16384 "
           "AND relpersistence = 'p'")
 COLUMNS = ("SELECT attrelid::regclass, attname, format_type(atttypid, atttypmod) FROM pg_attribute "
-           f"WHERE attnum > 0 AND NOT attisdropped AND attname <> 'n' AND attrelid IN ({TABLES})")
+           f"WHERE attnum > 0 AND NOT attisdropped AND attname <> 'n' AND attrelid IN ({TABLES}) "
+           "AND NOT (attgenerated <> '' AND attrelid::regclass::text = 'generated_drop.t')")
 
 
 def list_reloads(context: Context) -> set[tuple[str, str, str]]:
@@ -119,7 +120,7 @@ def create_views(context: Context) -> dict[str, str]:
 
 
 def list_wrong_tables(context: Context, step_name: str) -> list[str]:
-    """Compare the tables and columns that all shards have, except n, which the writer changes. A refusal passes."""
+    """Compare the tables and columns that all shards have, except those that the writer changes. A refusal passes."""
     shared_columns = set.intersection(*(set(database.execute_sql(COLUMNS)) for database in context.databases))
     wrong_names = []
     with ExitStack() as cleanup:
