@@ -56,6 +56,8 @@ class ForcedFinishTest {
         senderPid = shard.queryRows("SELECT active_pid FROM pg_replication_slots WHERE database = current_database()")
                 .getFirst();
         signalSender("STOP");
+        waitForReading("SELECT", "pause_marker");
+        MirrorTestBase.waitForStalledSnapshot(cluster);
     }
 
     @AfterEach

@@ -99,6 +99,15 @@ abstract class MirrorTestBase {
         assertThatThrownBy(() -> queryMirror(source, "TABLE " + tableName)).hasMessageContaining("is incomplete");
     }
 
+    /** Waits until {@code mirror} has applied what a stopped WAL sender had sent. */
+    static void waitForStalledSnapshot(TestCluster mirror) {
+        waitUntil(() -> {
+            List<String> previousRows = mirror.queryRows("SELECT snapshot_timestamp()");
+            Thread.sleep(2000);
+            assertThat(mirror.queryRows("SELECT snapshot_timestamp()")).isEqualTo(previousRows);
+        });
+    }
+
     static String queryStatus(Shard source, String columns) throws Exception {
         return cluster.queryRows("SELECT %s FROM system.sources WHERE name = '%s'".formatted(columns, source.name()))
                 .getFirst();

@@ -85,9 +85,9 @@ class OnlineChangeSnapshotTest extends MirrorTestBase {
         try (Connection blocker = shard.connect()) {
             // The WAL sender stops at the row of pause, whose text is in this catalog.
             Sql.execute(blocker, "BEGIN; LOCK pg_ts_dict");
-            shard.execute(
-                    "INSERT INTO pause VALUES (1, %s)".formatted(dictionaryOid),
-                    ddl + "; ALTER TABLE pause ADD marker int");
+            shard.execute("INSERT INTO pause VALUES (1, %s)".formatted(dictionaryOid));
+            waitForStalledSnapshot(cluster);
+            shard.execute(ddl + "; ALTER TABLE pause ADD marker int");
             // No reading is applied inside a transaction, but a new session begins with one.
             waitUntil(() -> assertThat(
                             shard.queryRows(
