@@ -59,3 +59,24 @@ The first command again. All six runs passed.
 | Lag p50 (ms) | 10.0, 9.7, 9.8 | 9.6, 10.0, 9.7 |
 | Lag p99 (ms) | 25.3, 18.1, 19.8 | 19.3, 19.3, 18.4 |
 | CPU seconds per million changes | 4.16, 3.75, 3.78 | 3.73, 3.81, 3.61 |
+
+## Default workload, at f4e24eed
+
+The first command again. It adds each batch's reservation of memory (E9). One run of each commit failed the lag limit, with log writes stalled for 29% and 22% of its time.
+
+| Figure | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Lag p50 (ms) | 10.4, 11.1, 9.1 | 12.0, 9.7, 10.1 |
+| Lag p99 (ms) | 29.4, 3,890, 16.8 | 220, 17.7, 20.7 |
+| CPU seconds per million changes | 4.33, 3.47, 3.65 | 3.90, 3.54, 3.88 |
+
+## Four PostgreSQL shards, at f4e24eed
+
+The same command as at 068bd521. **Five of the six runs failed the lag limit.** The host was contended, so they show no cost either way.
+
+| Figure | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Seconds that the virtual CPUs waited for the host | 86, 396, 155 | 235, 14, 109 |
+| Lag p50 (ms) | 19.1, 28.2, 25.2 | 56.6, 18.2, 21.1 |
+| Lag p99 (ms) | 190, 266, 66 | 224, 38, 362 |
+| CPU seconds per million changes | 11.68, 12.96, 11.42 | 14.44, 10.81, 11.63 |
