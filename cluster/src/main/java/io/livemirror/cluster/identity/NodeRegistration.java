@@ -160,7 +160,11 @@ public final class NodeRegistration implements AutoCloseable {
     }
 
     void claimNodeId() throws IOException {
-        catalogs.update(this::putNode);
+        boolean wasDrained = probe.hasDrain(nodeId);
+        catalogs.update(editor -> putNode(editor, wasDrained));
+        if (wasDrained) {
+            probe.deleteDrain(nodeId);
+        }
         if (hasLoopbackAddress) {
             probe.writeProcess(nodeId, NetworkStack.readLocal());
         }
@@ -218,6 +222,11 @@ public final class NodeRegistration implements AutoCloseable {
             }
         }
         LOGGER.warn("object_store is a copy, because {}, so this cluster is independent of the original one", evidence);
+        for (NodeDefinition node : catalogs.getCatalog().nodes().values()) {
+            if (node.wasDrainedByOperator()) {
+                probe.writeDrain(node.id());
+            }
+        }
         catalogs.update(editor -> {
             Catalog current = editor.getCatalog();
             if (current.identity().incarnationId().equals(catalog.identity().incarnationId())
@@ -476,13 +485,15 @@ public final class NodeRegistration implements AutoCloseable {
         return disk == null ? identity.hasLog() : disk.id().equals(identity.diskId());
     }
 
-    private void putNode(CatalogEditor editor) {
+    private void putNode(CatalogEditor editor, boolean wasDrained) {
         Catalog catalog = editor.getCatalog();
         NodeDefinition previous = catalog.nodes().get(nodeId);
         NodeDisk disk = hasRegisteredDisk(catalog)
                 ? catalog.identity().disks().getOrDefault(nodeId, new NodeDisk(identity.diskId(), 0))
                 : new NodeDisk(identity.diskId(), catalog.nextId());
-        editor.putNode(identity.node().withDraining(previous != null && previous.wasDrainedByOperator()));
+        editor.putNode(identity.node()
+                .withDraining(
+                        previous == null ? wasDrained && hasRegisteredDisk(catalog) : previous.wasDrainedByOperator()));
         editor.registerFeatures(nodeId, FeatureRange.SUPPORTED);
         editor.updateIdentity(current -> current.withDisk(nodeId, disk).withStoreLocation(storeName));
     }
@@ -493,7 +504,7 @@ public final class NodeRegistration implements AutoCloseable {
                 // The balancer removes a node that was cut off for a long time.
                 catalogs.update(editor -> {
                     if (!checkRegistration(editor.getCatalog())) {
-                        putNode(editor);
+                        putNode(editor, false);
                     }
                 });
             }

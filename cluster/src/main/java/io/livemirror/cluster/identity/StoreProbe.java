@@ -134,6 +134,19 @@ record StoreProbe(ObjectStore objectStore) {
                 : null;
     }
 
+    /** Records that an operator had drained {@code nodeId} before a new incarnation removed it from the catalog. */
+    void writeDrain(int nodeId) throws IOException {
+        objectStore.putIfAbsent(KEY_PREFIX + "drained-" + nodeId, encodeFields());
+    }
+
+    boolean hasDrain(int nodeId) throws IOException {
+        return !readValue(KEY_PREFIX + "drained-" + nodeId).isEmpty();
+    }
+
+    void deleteDrain(int nodeId) throws IOException {
+        objectStore.delete(KEY_PREFIX + "drained-" + nodeId);
+    }
+
     static String formatProcessKey(int nodeId) {
         return KEY_PREFIX + "process-" + nodeId;
     }

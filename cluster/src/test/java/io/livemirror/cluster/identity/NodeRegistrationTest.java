@@ -63,6 +63,23 @@ class NodeRegistrationTest {
     }
 
     @Test
+    void drainedNodeStaysDrainedOnACopyOfTheStore() throws IOException {
+        startNode(store, ORIGINAL, createNode(1), "disk");
+        startNode(store, ORIGINAL, createNode(2), "disk")
+                .update(editor -> editor.putNode(createNode(2).withDraining(true)));
+        MemoryObjectStore copy = copyStore();
+
+        startNode(copy, COPY, createNode(1), "disk");
+        CatalogService catalogs = startNode(copy, COPY, createNode(2), "disk");
+
+        assertThat(isCopy(catalogs)).isTrue();
+        assertThat(catalogs.getCatalog().nodes().values())
+                .extracting(NodeDefinition::draining)
+                .containsExactly(false, true);
+        assertThat(copy.list("probes/drained-")).isEmpty();
+    }
+
+    @Test
     void newNameOfTheStoreWaitsForARunningNodeThatCannotAnswer() throws Exception {
         try (ServerSocket silentNode = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             startNode(store, ORIGINAL, createNode(1, silentNode.getLocalPort()), "disk");
