@@ -1,33 +1,36 @@
 package io.livemirror.core.schema;
 
 import io.livemirror.core.type.EnumType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An enum value that one source has renamed since a view was created.
+ * The label that a view's enum constant has in one definition of the enum, on any source. An enum's values keep their order, so
+ * a rename always gives another definition.
  *
- * @param oid of the value on that source
  * @param typeName the enum's qualified name
+ * @param typeLabels the definition's labels, in sort order
  * @param label when the view was created
- * @param currentLabel is null once resolved, if the sources disagree on it
- * @param nextSourceId the lowest id of a source that was created after the rename
+ * @param currentLabel is null if the sources disagree on it
  */
 public record RenamedLabel(
-        int sourceId,
-        String oid,
         String typeName,
+        List<String> typeLabels,
         String label,
-        @Nullable String currentLabel,
-        int nextSourceId) {
+        @Nullable String currentLabel) {
+    public static RenamedLabel of(EnumType type, String label, @Nullable String currentLabel) {
+        return new RenamedLabel(formatTypeName(type), type.getLabels(), label, currentLabel);
+    }
+
     public static String formatTypeName(EnumType type) {
         return type.schemaName() + "." + type.name();
     }
 
-    public RenamedLabel withNames(String newTypeName, @Nullable String newLabel) {
-        return new RenamedLabel(sourceId, oid, newTypeName, label, newLabel, nextSourceId);
-    }
-
     public boolean matchesConstant(String constantTypeName, String constant) {
         return typeName.equals(constantTypeName) && label.equals(constant);
+    }
+
+    public boolean matchesDefinition(EnumType type, String constant) {
+        return matchesConstant(formatTypeName(type), constant) && typeLabels.equals(type.getLabels());
     }
 }

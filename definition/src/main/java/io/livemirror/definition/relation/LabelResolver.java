@@ -1,63 +1,110 @@
 package io.livemirror.definition.relation;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.core.schema.RenamedLabel;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.EnumType;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the label that all sources now have for an enum constant of a view. */
-final class LabelResolver {
+public final class LabelResolver {
     private LabelResolver() {}
 
-    /** Returns {@code renames} with the current labels on which the sources agree, or null for those. */
-    static List<RenamedLabel> resolveLabels(Catalog catalog, List<RenamedLabel> renames) {
-        return renames.stream()
-                .collect(Collectors.groupingBy(rename -> List.of(rename.typeName(), rename.label())))
-                .values()
-                .stream()
-                .map(group -> group.getFirst().withNames(group.getFirst().typeName(), findCommonLabel(catalog, group)))
-                .toList();
-    }
+    /**
+     * A source's definition of an enum.
+     *
+     * @param mirroredName of the mirrored column's enum, which differs while only some shards have renamed the type
+     * @param isServed false if only a query of staged sources reads the column's values from this source
+     */
+    public record SourceEnum(int sourceId, EnumType type, String mirroredName, boolean isServed) {}
 
-    /** {@code renames} are those of one constant, oldest first. */
-    private static @Nullable String findCommonLabel(Catalog catalog, List<RenamedLabel> renames) {
-        Set<String> labels = new HashSet<>();
-        for (TableOrigin origin : catalog.bindings().origins().values()) {
+    /** Omits the tables that a source cannot load, whose definitions can be outdated. */
+    public static Set<SourceEnum> listSourceEnums(Catalog catalog) {
+        Set<SourceEnum> enums = new LinkedHashSet<>();
+        for (TableDefinition table : catalog.tables().values()) {
+            TableOrigin origin = catalog.bindings().getOrigin(table.schema().id());
             for (TableOrigin.Group group : origin.groups()) {
                 for (TableBinding.Column column : group.binding().columns()) {
-                    if (group.binding().published()
-                            && column.type().details() instanceof EnumType type
-                            && RenamedLabel.formatTypeName(type)
-                                    .equals(renames.getFirst().typeName())) {
-                        group.sourceIds().stream()
-                                .map(id -> catalog.sources().get(id))
-                                .filter(source -> source != null && (!source.staged() || origin.createdStaged()))
-                                .forEach(source -> labels.add(findLabel(renames, source.id(), type.getLabels())));
+                    if (group.binding().problem() != null || !(column.type().details() instanceof EnumType type)) {
+                        continue;
+                    }
+                    String mirroredName = findMirroredName(table.schema(), column.columnId(), type);
+                    for (int id : group.sourceIds()) {
+                        SourceDefinition source = catalog.sources().get(id);
+                        if (source != null) {
+                            enums.add(
+                                    new SourceEnum(id, type, mirroredName, !source.staged() || origin.createdStaged()));
+                        }
                     }
                 }
             }
         }
-        return labels.size() > 1
-                ? null
-                : labels.stream().findAny().orElse(renames.getFirst().label());
+        return enums;
     }
 
-    /** A source without a rename can have run it before the view was created, or before it became a source. */
-    private static String findLabel(List<RenamedLabel> renames, int sourceId, List<String> sourceLabels) {
-        RenamedLabel rename = renames.stream()
-                .filter(each -> each.sourceId() == sourceId)
-                .findAny()
-                .orElse(renames.getFirst());
-        boolean isRenamed = rename.sourceId() == sourceId
-                || (sourceLabels.contains(rename.currentLabel())
-                        && (sourceId >= rename.nextSourceId() || !sourceLabels.contains(rename.label())));
-        return isRenamed ? Objects.requireNonNull(rename.currentLabel()) : rename.label();
+    private static String findMirroredName(TableSchema table, int columnId, EnumType sourceType) {
+        int index = table.findColumnIndex(columnId);
+        return RenamedLabel.formatTypeName(
+                index >= 0 && table.columns().get(index).type().details() instanceof EnumType type ? type : sourceType);
+    }
+
+    /** Returns one entry, without type labels, for each constant that has another label on any source. */
+    static List<RenamedLabel> resolveLabels(Catalog catalog, List<RenamedLabel> history) {
+        if (history.isEmpty()) {
+            return history;
+        }
+        Map<String, Set<EnumType>> definitionsByName = new TreeMap<>();
+        for (SourceEnum each : listSourceEnums(catalog)) {
+            if (each.isServed) {
+                for (String name : List.of(each.mirroredName, RenamedLabel.formatTypeName(each.type))) {
+                    definitionsByName
+                            .computeIfAbsent(name, _ -> new HashSet<>())
+                            .add(each.type);
+                }
+            }
+        }
+        List<RenamedLabel> renames = new ArrayList<>();
+        for (String constant :
+                history.stream().map(RenamedLabel::label).distinct().toList()) {
+            definitionsByName.forEach((name, definitions) -> {
+                Set<@Nullable String> labels = new HashSet<>();
+                definitions.forEach(type -> labels.add(findLabel(history, type, constant)));
+                String label = labels.size() == 1 ? labels.iterator().next() : null;
+                if (!constant.equals(label)) {
+                    renames.add(new RenamedLabel(name, List.of(), constant, label));
+                }
+            });
+        }
+        return renames;
+    }
+
+    /**
+     * Returns the label of {@code constant} in {@code type}, or null if it is ambiguous. A definition that {@code history} lacks,
+     * such as a new source's, has the newest of the constant's labels that it contains.
+     */
+    public static @Nullable String findLabel(List<RenamedLabel> history, EnumType type, String constant) {
+        String typeName = RenamedLabel.formatTypeName(type);
+        String label = constant;
+        for (RenamedLabel entry : history) {
+            String entryLabel = entry.currentLabel();
+            if (entry.matchesDefinition(type, constant)) {
+                return entryLabel;
+            } else if (entry.matchesConstant(typeName, constant)
+                    && (entryLabel == null || type.getLabels().contains(entryLabel))) {
+                label = entryLabel;
+            }
+        }
+        return label;
     }
 }

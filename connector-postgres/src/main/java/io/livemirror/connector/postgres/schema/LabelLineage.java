@@ -3,61 +3,156 @@ package io.livemirror.connector.postgres.schema;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.ViewDefinition;
-import io.livemirror.connector.postgres.source.PublishedColumn;
+import io.livemirror.connector.postgres.schema.PublicationReconciler.Input;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.schema.RenamedLabel;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.EnumType;
+import io.livemirror.definition.relation.LabelResolver;
+import io.livemirror.definition.relation.LabelResolver.SourceEnum;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Records a source's renamed enum values in the views whose constants can name them. */
+/** Records a source's renamed enum values in the views whose constants can name them. Repeating a reading changes nothing. */
 final class LabelLineage {
     private LabelLineage() {}
 
-    static void updateViews(CatalogEditor editor, int sourceId, PublishedTable previous, PublishedTable table) {
-        for (PublishedColumn column : table.columns()) {
-            PublishedColumn old = previous.findColumn(column.number());
-            if (old != null && !old.equals(column) && column.type().details() instanceof EnumType type) {
-                updateViews(
-                        editor,
-                        sourceId,
-                        RenamedLabel.formatTypeName(type),
-                        mapLabelsByOid(old),
-                        mapLabelsByOid(column));
+    /** One reading of an enum, with the OIDs of its values in sort order. */
+    private record Reading(EnumType type, List<String> oids) {}
+
+    /** Call it before the reading changes the source's bindings. */
+    static void updateViews(Input input, CatalogEditor editor) {
+        Catalog catalog = editor.getCatalog();
+        Map<Integer, PublishedTable> tables = AffectedTables.mapTablesByOid(input.publication());
+        // The mappings of another server have none of the tables' OIDs, and their other OIDs mean nothing.
+        if (catalog.views().isEmpty()
+                || input.mappings().values().stream()
+                        .noneMatch(
+                                mapping -> tables.containsKey(mapping.source().oid()))) {
+            return;
+        }
+        Set<SourceEnum> enums = LabelResolver.listSourceEnums(catalog);
+        Set<EnumType> ownTypes = enums.stream()
+                .filter(each -> each.sourceId() == input.sourceId())
+                .map(SourceEnum::type)
+                .collect(Collectors.toSet());
+        boolean isStaged =
+                Objects.requireNonNull(catalog.sources().get(input.sourceId())).staged();
+        List<Reading> savedReadings =
+                listReadings(input.mappings().values().stream().map(TableMapping::source));
+        for (Reading current : listReadings(tables.values().stream())) {
+            Reading previous = ownTypes.contains(current.type) ? null : findPrevious(current, savedReadings, ownTypes);
+            if (previous == null || previous.type.equals(current.type)) {
+                continue;
+            }
+            for (ViewDefinition view : editor.getCatalog().views().values()) {
+                ViewBinding binding = view.binding();
+                if (binding != null) {
+                    List<RenamedLabel> history = new ArrayList<>(binding.renamedLabels());
+                    Stream.concat(
+                                    binding.renamedLabels().stream().map(RenamedLabel::label),
+                                    previous.type.getLabels().stream()
+                                            .filter(label -> mayHaveConstant(view.queryText(), label)))
+                            .distinct()
+                            .forEach(constant -> followConstant(history, constant, previous, current, enums, isStaged));
+                    editor.putView(view.withBinding(binding.withRenamedLabels(history)));
+                }
             }
         }
     }
 
-    private static void updateViews(
-            CatalogEditor editor,
-            int sourceId,
-            String typeName,
-            Map<String, String> oldLabels,
-            Map<String, String> newLabels) {
-        Catalog catalog = editor.getCatalog();
-        for (ViewDefinition view : catalog.views().values()) {
-            ViewBinding binding = view.binding();
-            if (binding == null) {
-                continue;
+    /** Returns the catalog's definition of the enum. It is newer than the saved readings if the connector stopped after its edit. */
+    private static Reading findPrevious(Reading current, List<Reading> savedReadings, Set<EnumType> ownTypes) {
+        List<Reading> readings = Stream.concat(savedReadings.stream(), Stream.of(current))
+                .filter(reading -> !Collections.disjoint(reading.oids, current.oids))
+                .toList();
+        for (Reading reading : readings) {
+            if (ownTypes.contains(reading.type)) {
+                return reading;
             }
-            List<RenamedLabel> renames = new ArrayList<>(binding.renamedLabels());
-            oldLabels.forEach((oid, label) -> {
-                if (mayHaveConstant(view.queryText(), label)
-                        && renames.stream()
-                                .noneMatch(rename -> rename.sourceId() == sourceId
-                                        && (rename.oid().equals(oid) || rename.matchesConstant(typeName, label)))) {
-                    renames.add(new RenamedLabel(sourceId, oid, typeName, label, label, catalog.nextId()));
-                }
-            });
-            renames.replaceAll(rename -> rename.sourceId() == sourceId && newLabels.containsKey(rename.oid())
-                    ? rename.withNames(typeName, newLabels.get(rename.oid()))
-                    : rename);
-            renames.removeIf(rename -> rename.label().equals(rename.currentLabel()));
-            editor.putView(view.withBinding(binding.withRenamedLabels(renames)));
         }
+        Set<String> names = readings.stream()
+                .map(reading -> RenamedLabel.formatTypeName(reading.type))
+                .collect(Collectors.toSet());
+        // Values are never dropped or reordered, so definitions of one size have the same OIDs.
+        return ownTypes.stream()
+                .filter(type -> readings.size() > 1 && names.contains(RenamedLabel.formatTypeName(type)))
+                .map(type -> new Reading(
+                        type,
+                        readings.stream()
+                                .map(Reading::oids)
+                                .filter(oids -> oids.size() == type.getLabels().size())
+                                .findFirst()
+                                .orElseGet(() -> listUnchangedOids(type, readings.getFirst(), current))))
+                .findFirst()
+                .orElse(readings.getFirst());
+    }
+
+    /** Returns the OID that each label of {@code type} has in both readings, or an empty string. */
+    private static List<String> listUnchangedOids(EnumType type, Reading saved, Reading current) {
+        return type.getLabels().stream()
+                .map(label -> findOid(saved, label).equals(findOid(current, label)) ? findOid(saved, label) : "")
+                .toList();
+    }
+
+    private static String findOid(Reading reading, String label) {
+        int index = reading.type.getLabels().indexOf(label);
+        return index < 0 ? "" : reading.oids.get(index);
+    }
+
+    private static void followConstant(
+            List<RenamedLabel> history,
+            String constant,
+            Reading previous,
+            Reading current,
+            Set<SourceEnum> enums,
+            boolean isStaged) {
+        String oldLabel = LabelResolver.findLabel(history, previous.type, constant);
+        if (!canHaveLabel(previous.type, oldLabel)) {
+            return;
+        }
+        int index = oldLabel == null ? -1 : current.oids.indexOf(findOid(previous, oldLabel));
+        String label = index < 0 ? null : current.type.getLabels().get(index);
+        if (Objects.equals(label, oldLabel)
+                && Objects.equals(label, LabelResolver.findLabel(history, current.type, constant))) {
+            return;
+        }
+        // A new entry must not change the label in a definition that a source has now.
+        history.addAll(Stream.concat(
+                        Stream.of(previous.type),
+                        enums.stream().filter(SourceEnum::isServed).map(SourceEnum::type))
+                .distinct()
+                .filter(type -> hasSameName(type, previous.type) || hasSameName(type, current.type))
+                .filter(type -> canHaveLabel(type, LabelResolver.findLabel(history, type, constant)))
+                .map(type -> RenamedLabel.of(type, constant, LabelResolver.findLabel(history, type, constant)))
+                .filter(entry -> !history.contains(entry))
+                .toList());
+        RenamedLabel followed = RenamedLabel.of(current.type, constant, label);
+        if (history.stream().noneMatch(entry -> entry.matchesDefinition(current.type, constant))) {
+            history.add(followed);
+        } else if (!history.contains(followed) && !isStaged) {
+            // The constant has meant different values on two sources.
+            history.replaceAll(entry -> entry.matchesDefinition(current.type, constant)
+                    ? RenamedLabel.of(current.type, constant, null)
+                    : entry);
+        }
+    }
+
+    private static boolean canHaveLabel(EnumType type, @Nullable String label) {
+        return label == null || type.getLabels().contains(label);
+    }
+
+    private static boolean hasSameName(EnumType first, EnumType second) {
+        return RenamedLabel.formatTypeName(first).equals(RenamedLabel.formatTypeName(second));
     }
 
     /** A constant can spell its label with escapes. */
@@ -65,9 +160,25 @@ final class LabelLineage {
         return queryText.contains(label) || label.contains("'") || queryText.contains("\\") || queryText.contains("&'");
     }
 
-    private static Map<String, String> mapLabelsByOid(PublishedColumn column) {
-        Map<String, String> labels = new TreeMap<>();
-        column.enumLabels().stream().map(entry -> entry.split(":", 2)).forEach(parts -> labels.put(parts[0], parts[1]));
-        return labels;
+    private static List<Reading> listReadings(Stream<PublishedTable> tables) {
+        Map<List<Object>, Reading> readings = new LinkedHashMap<>();
+        tables.flatMap(table -> table.columns().stream()).forEach(column -> {
+            if (column.type().details() instanceof EnumType type
+                    && !column.enumLabels().isEmpty()) {
+                readings.computeIfAbsent(
+                        List.of(type, column.enumLabels()), _ -> createReading(type, column.enumLabels()));
+            }
+        });
+        return List.copyOf(readings.values());
+    }
+
+    private static Reading createReading(EnumType type, List<String> enumLabels) {
+        Map<String, String> oidsByLabel = new HashMap<>();
+        enumLabels.stream().map(entry -> entry.split(":", 2)).forEach(parts -> oidsByLabel.put(parts[1], parts[0]));
+        return new Reading(
+                type,
+                type.getLabels().stream()
+                        .map(label -> Objects.requireNonNull(oidsByLabel.get(label)))
+                        .toList());
     }
 }

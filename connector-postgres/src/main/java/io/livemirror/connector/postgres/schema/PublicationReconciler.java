@@ -124,6 +124,7 @@ public final class PublicationReconciler {
         if (!base.sources().containsKey(input.sourceId)) {
             throw new CancellationException("the source was dropped");
         }
+        LabelLineage.updateViews(input, editor);
         List<PublishedTable> tables = new ArrayList<>(input.publication.tables());
         // Earlier releases mirrored these as tables of their own, which must stay current.
         input.publication.partitions().stream()

@@ -189,9 +189,6 @@ final class TableReconciler {
         }
         matcher.getLineage().updateViews(catalog, tableId, input.sourceId(), input.copyFinder());
         succession.updateReferences(tableId);
-        if (previous != null) {
-            LabelLineage.updateViews(catalog, input.sourceId(), previous.source(), table);
-        }
         TableMapping mapping = new TableMapping(
                 table,
                 tableId,
