@@ -213,6 +213,28 @@ class ManyTablesMemoryTest extends ReplicaPairTest {
         assertThat(pair.uploader.engine.hasExcessPinnedMemory()).isFalse();
     }
 
+    @Test
+    void replacedFilesThatOnlyAJobKeepsRevokeNoSnapshot() {
+        int endTableId = 1000;
+        IntStream.range(2, endTableId)
+                .forEach(tableId -> source.defineTable(TestSchemas.createSchema(tableId, DataType.BIGINT)));
+        pair.commitChanges(() -> IntStream.range(2, endTableId)
+                .forEach(tableId -> source.insertRow(tableId, ReplicaPair.createRow(1, "created"))));
+        pair.commitCheckpoint();
+        assertThat(pair.uploader.startCheckpoint()).isTrue();
+        SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.getWatermark());
+        IntStream.range(2, endTableId).forEach(pair.uploader.getStore()::dropTable);
+        pair.clock.advanceTime(Duration.ofSeconds(3));
+        pair.uploader.doWork();
+        assertThat(pair.uploader.engine.hasExcessPinnedMemory()).isTrue();
+
+        pin.close();
+        pair.clock.advanceTime(Duration.ofSeconds(1));
+        pair.uploader.doWork();
+
+        assertThat(pair.uploader.engine.hasExcessPinnedMemory()).isFalse();
+    }
+
     private static long getBufferBytes(TestReplica replica) {
         return replica.engine.getMemoryUsage().writeBufferBytes();
     }

@@ -9,6 +9,7 @@ import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.TestReplica;
 import io.livemirror.storage.fixture.TestSchemas;
 import io.livemirror.storage.memory.MetadataBudget;
+import io.livemirror.storage.memory.MetadataReservation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -50,6 +51,37 @@ class MetadataBudgetTest extends ReplicaPairTest {
         replica.finishWork(Duration.ofSeconds(1));
 
         assertThat(budget.getUsedBytes()).isLessThan(rowCount / Byte.SIZE / 2);
+    }
+
+    @Test
+    void replacedFilesThatAJobKeepsDelayBatchesUntilItEnds() {
+        int rowCount = 200_000;
+        pair.insertKeys(IntStream.range(0, rowCount));
+        pair.commitCheckpoint();
+        replica.restartStore();
+        replica.claimUploads();
+        replica.finishWork(Duration.ZERO);
+        assertThat(replica.startCheckpoint()).isTrue();
+        long timestamp = pair.commitChanges(() -> source.truncateTable(TABLE_ID));
+        replica.replayAll();
+        replica.getStore().advanceHorizon(timestamp);
+        for (int round = 0; round < 2; round++) {
+            pair.clock.advanceTime(Duration.ofSeconds(1));
+            replica.doWork();
+        }
+        assertThat(budget.getUsedBytes()).isLessThan(rowCount / Byte.SIZE / 2);
+
+        try (MetadataReservation reservation = new MetadataReservation(budget, _ -> true, () -> false)) {
+            int batchRowCount = LIMIT_BYTES * 2 / 3 * Byte.SIZE;
+            assertThat(reservation.tryReserve(1, new int[] {TABLE_ID}, batchRowCount))
+                    .isFalse();
+
+            replica.finishWork(Duration.ZERO);
+            replica.finishWork(Duration.ofSeconds(1));
+
+            assertThat(reservation.tryReserve(1, new int[] {TABLE_ID}, batchRowCount))
+                    .isTrue();
+        }
     }
 
     @Test

@@ -70,6 +70,7 @@ public final class MaintenanceScheduler {
     private long roundCount;
     private long accountedHistoryBytes;
     private long accountedRetiredBytes;
+    private long reservedRetiredBytes;
 
     private final class TableEntry {
         final TableStore table;
@@ -337,12 +338,17 @@ public final class MaintenanceScheduler {
         accountedHistoryBytes = heapBytes;
     }
 
+    /** Revoking a snapshot frees nothing that only jobs keep, so those row groups delay new batches instead. */
     private void accountRetiredGroups(List<RetiredGroup> retiredGroups) {
-        long heapBytes = retiredGroups.stream()
-                .mapToLong(retired -> retired.group().estimateHeapBytes())
-                .sum();
+        long heapBytes = source.snapshots().sumQueryPinnedBytes(retiredGroups);
         source.budget().getRetiredAccount().addHeapBytes(heapBytes - accountedRetiredBytes);
         accountedRetiredBytes = heapBytes;
+        long jobBytes = retiredGroups.stream()
+                        .mapToLong(retired -> retired.group().estimateHeapBytes())
+                        .sum()
+                - heapBytes;
+        source.budget().getMetadataBudget().addReservedBytes(jobBytes - reservedRetiredBytes);
+        reservedRetiredBytes = jobBytes;
     }
 
     public void close() {

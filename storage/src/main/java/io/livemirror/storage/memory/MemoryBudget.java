@@ -100,7 +100,7 @@ public final class MemoryBudget implements AutoCloseable {
         return recordAccount;
     }
 
-    /** Counts the bitmaps and objects of the replaced row groups that pins keep. */
+    /** Counts the bitmaps and objects of the replaced row groups that queries keep. */
     public MemoryAccount getRetiredAccount() {
         return retiredAccount;
     }

@@ -45,6 +45,11 @@ public final class MetadataBudget {
         usedBytes.addAndGet(byteCount);
     }
 
+    /** Like {@link #addBytes}, for memory that is freed without further batches. It delays those, but closes no replica. */
+    public void addReservedBytes(long byteCount) {
+        reservedBytes.addAndGet(byteCount);
+    }
+
     public long getUsedBytes() {
         return usedBytes.get();
     }

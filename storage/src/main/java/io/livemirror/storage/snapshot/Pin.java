@@ -40,6 +40,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     private final @Nullable Pin parent;
 
     private volatile @Nullable SourceVersion version;
+    volatile boolean isForJob;
 
     Pin(SnapshotRegistry registry, long timestamp) {
         this(registry, timestamp, null);

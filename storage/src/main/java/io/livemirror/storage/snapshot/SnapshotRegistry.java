@@ -3,6 +3,7 @@ package io.livemirror.storage.snapshot;
 import io.livemirror.storage.SourceStore;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -191,7 +192,22 @@ public final class SnapshotRegistry {
 
     /** Pins the horizon for a background job. For the replay thread. */
     public Pin pinHorizon() {
-        return Objects.requireNonNull(pinSnapshot(horizon));
+        Pin pin = Objects.requireNonNull(pinSnapshot(horizon));
+        pin.isForJob = true;
+        return pin;
+    }
+
+    /** Returns the heap of those of {@code retiredGroups} that queries keep. */
+    public long sumQueryPinnedBytes(List<RetiredParts.RetiredGroup> retiredGroups) {
+        if (retiredGroups.isEmpty()) {
+            return 0;
+        }
+        PinSet queryPins = new PinSet(pins.stream().filter(pin -> !pin.isForJob).toList());
+        return retiredGroups.stream()
+                .filter(retired ->
+                        queryPins.hasPinInVersions(retired.group().getFirstVersionNumber(), retired.endVersionNumber()))
+                .mapToLong(retired -> retired.group().estimateHeapBytes())
+                .sum();
     }
 
     public PinSet capturePins() {

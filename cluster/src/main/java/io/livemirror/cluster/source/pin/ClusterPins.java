@@ -69,6 +69,8 @@ public final class ClusterPins implements MessageReceiver {
     private final Set<Integer> unheardPeerIds;
 
     private final SortedMap<Long, List<SnapshotLease>> leasesByTimestamp = new TreeMap<>();
+    /** When this node learned of each lease, which can be long after the others at its timestamp. */
+    private final Map<Long, Long> startMicrosByLeaseId = new HashMap<>();
 
     /** The list of each running gateway, as it is in {@link #leasesByTimestamp}. */
     private Map<Integer, List<SnapshotLease>> appliedLeases = new TreeMap<>();
@@ -269,13 +271,15 @@ public final class ClusterPins implements MessageReceiver {
                     if (hold != null
                             && (hold.pin != null || (hold.isDurable && hold.refusal != PinResult.Refusal.DISCARDED))) {
                         ReplicaPins.SharedPin shared = hold.pin;
+                        long startMicros = Math.max(
+                                hold.createdMicros, startMicrosByLeaseId.getOrDefault(lease.id(), clock.getMicros()));
                         statuses.add(() -> new PinStatus(
                                 gatewayId,
                                 lease.id(),
                                 lease.processId(),
                                 sourceId,
                                 lease.timestampMicros(),
-                                clock.getMicros() - hold.createdMicros,
+                                clock.getMicros() - startMicros,
                                 shared == null ? 0 : shared.pin.getRetainedBytes()));
                     }
                 });
@@ -441,6 +445,7 @@ public final class ClusterPins implements MessageReceiver {
                 keptCount++;
             } else {
                 changedTimestamps.add(lease.timestampMicros());
+                startMicrosByLeaseId.remove(lease.id());
                 leasesByTimestamp.computeIfPresent(lease.timestampMicros(), (_, leases) -> {
                     leases.remove(lease);
                     return leases.isEmpty() ? null : leases;
@@ -449,6 +454,7 @@ public final class ClusterPins implements MessageReceiver {
         }
         for (SnapshotLease lease : current.subList(keptCount, current.size())) {
             changedTimestamps.add(lease.timestampMicros());
+            startMicrosByLeaseId.put(lease.id(), clock.getMicros());
             leasesByTimestamp
                     .computeIfAbsent(lease.timestampMicros(), _ -> new ArrayList<>())
                     .add(lease);

@@ -48,6 +48,7 @@ final class ReplicaPins {
         PinResult.@Nullable Refusal refusal;
 
         private @Nullable RestoredCheckpoint checkpoint;
+        private long oldestLeaseId;
 
         Hold(long createdMicros) {
             this.createdMicros = createdMicros;
@@ -79,7 +80,7 @@ final class ReplicaPins {
         this.store = store;
     }
 
-    /** Holds the timestamp for exactly {@code leases}, or releases it if there is none. */
+    /** Holds the timestamp for exactly {@code leases}, the oldest first, or releases it if there is none. */
     void setLeases(long timestampMicros, List<SnapshotLease> leases, long nowMicros) {
         durableTimestamps.remove(timestampMicros);
         if (leases.isEmpty()) {
@@ -91,12 +92,28 @@ final class ReplicaPins {
             return;
         }
         Hold hold = holds.computeIfAbsent(timestampMicros, _ -> new Hold(nowMicros));
+        if (hold.oldestLeaseId != leases.getFirst().id()) {
+            hold.oldestLeaseId = leases.getFirst().id();
+            renewPin(hold, timestampMicros);
+        }
         hold.isDurable = leases.stream().anyMatch(SnapshotLease::isDurable);
         if (hold.isDurable) {
             durableTimestamps.add(timestampMicros);
         }
         if (hold.pin == null) {
             unpinnedTimestamps.add(timestampMicros);
+        }
+    }
+
+    /**
+     * While the watermark is constant, overlapping queries share one hold, whose first pin would keep every replaced file. The
+     * store pins only at or above its horizon, where readers take a new pin anyway.
+     */
+    private void renewPin(Hold hold, long timestampMicros) {
+        SnapshotPin pin = hold.pin == null ? null : store.pinSnapshot(timestampMicros);
+        if (pin != null) {
+            releasePin(hold);
+            hold.pin = new SharedPin(pin);
         }
     }
 
