@@ -89,7 +89,9 @@ final class FollowerRole {
         long index = Math.min(getReportableIndex(), log.getDurableIndex());
         int flags = group.computeFlags();
         if (resultDue || index > acknowledgedIndex || flags != acknowledgedFlags) {
-            sendResult(sequence, true, index, 0);
+            // A stalled disk must not keep the leader from comparing the logs, which it does to confirm another member.
+            boolean reportsUnsynced = group.isDiskStalled() && log.getDigest(getReportableIndex()) != 0;
+            sendResult(sequence, true, index, reportsUnsynced ? getReportableIndex() : 0);
             resultDue = false;
             acknowledgedIndex = index;
             acknowledgedFlags = flags;
@@ -107,7 +109,7 @@ final class FollowerRole {
                         accepted,
                         index,
                         indexTerm,
-                        accepted ? log.getDigest(index) : 0,
+                        accepted ? log.getDigest(Math.max(index, indexTerm)) : 0,
                         group.computeFlags()));
     }
 

@@ -171,7 +171,7 @@ final class Leadership {
             // In a delegated log, a follower can be ahead.
             long index = Math.min(result.index(), log.getLastIndex());
             follower.matchIndex = Math.max(follower.matchIndex, index);
-            follower.digests.addReport(result.index(), result.digest());
+            follower.digests.addReport(Math.max(result.index(), result.indexTerm()), result.digest());
             follower.windowStartIndex = Math.max(follower.windowStartIndex, index);
             follower.nextIndex = Math.max(follower.nextIndex, index + 1);
         } else if (result.sequence() >= follower.rewindSequence) {
@@ -354,7 +354,7 @@ final class Leadership {
             if (other.nodeId != follower.nodeId
                     && isVoter(other)
                     && other.acknowledgedSequence >= follower.confirmationSequence
-                    && computeVerifiedIndex(other) >= witnessIndex) {
+                    && other.digests.computeMatchedIndex(log) >= witnessIndex) {
                 witnessCount++;
             }
         }

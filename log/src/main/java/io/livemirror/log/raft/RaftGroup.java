@@ -577,6 +577,10 @@ public final class RaftGroup {
         return isConfirmed() || electionGuard.getAsBoolean();
     }
 
+    boolean isDiskStalled() {
+        return node.isDiskStalled();
+    }
+
     boolean hasLostWriter() {
         return writerContact.isLost(node.getNowNanos());
     }

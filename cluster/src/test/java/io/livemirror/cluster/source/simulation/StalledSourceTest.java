@@ -79,6 +79,28 @@ class StalledSourceTest {
         cluster.checkConvergence();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedMemberIsConfirmedWhileTheThirdHasAFullOrStalledDisk(boolean isStalled) {
+        SimulatedNode restarted = cluster.getNode(leader.id % 3 + 1);
+        SimulatedNode third = cluster.getNode(restarted.id % 3 + 1);
+        // The simulated window holds only a few batches.
+        sender.generates = false;
+        if (isStalled) {
+            third.maximumWriteNanos = 100_000 * Scheduler.SECOND;
+        } else {
+            third.maxLogBytes = -1;
+        }
+        scheduler.runFor(Scheduler.SECOND);
+        restarted.kill();
+        restarted.start();
+        scheduler.runFor(Scheduler.SECOND);
+
+        assertThat(restarted.findGroup(sender.sourceId).isConfirmed()).isTrue();
+        sender.generates = true;
+        assertThat(sender.isSaving()).isTrue();
+    }
+
     private void keepOnlyLeaderServing() {
         cluster.updateCatalog(editor -> {
             SourceDefinition source = editor.getCatalog().sources().get(sender.sourceId);
