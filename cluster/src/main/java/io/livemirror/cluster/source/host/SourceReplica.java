@@ -57,6 +57,9 @@ final class SourceReplica {
     /** A leader keeps its role through a backlog that lasts less than this, as after a large transaction. */
     private static final long LEADER_BACKLOG_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(10);
 
+    /** On saturated cores, replay at a low priority can be slower than the sender, and would never catch up. */
+    private static final long LOW_PRIORITY_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(20);
+
     private final SourceNode node;
     private final RaftGroup group;
     private final CommittedLog committed;
@@ -76,6 +79,9 @@ final class SourceReplica {
     private long lastUnrestoredMicros;
     private boolean isUpToDate;
     private long smallBacklogMicros;
+    /** A replica that is too slow restores again and again, so this spans its sessions. */
+    private long catchUpStartMicros = Long.MAX_VALUE;
+
     private long nextRepairMicros = Long.MIN_VALUE;
     private long nextRestoreMicros = Long.MIN_VALUE;
 
@@ -202,9 +208,7 @@ final class SourceReplica {
                 && (hasSmallBacklog
                         || (control != null
                                 && node.getClock().getMicros() - smallBacklogMicros < LEADER_BACKLOG_TIMEOUT_MICROS));
-        if (session != null) {
-            session.setLive(isUpToDate || control != null);
-        }
+        updateReplayPriority(isUpToDate || control != null);
         long submittedIndex = session == null ? group.getCommitIndex() : session.getSubmittedIndex();
         checkpointFailures.followSession(session);
         group.setApplicationState(computeApplicationState(), submittedIndex);
@@ -214,6 +218,19 @@ final class SourceReplica {
         ingest.advanceStreams(savedIndex, publishedStore != null || control != null ? savedState : SourceState.INITIAL);
         committed.truncate(Math.min(submittedIndex, group.computeReplicatedIndex()));
         node.getExchange().putReport(createReport());
+    }
+
+    /** {@code isAwaited} means that queries or a sender wait for the replay. */
+    private void updateReplayPriority(boolean isAwaited) {
+        long nowMicros = node.getClock().getMicros();
+        if (isUpToDate || (session == null && !isAssignedToServe())) {
+            catchUpStartMicros = Long.MAX_VALUE;
+        } else if (session != null) {
+            catchUpStartMicros = Math.min(catchUpStartMicros, nowMicros);
+        }
+        if (session != null) {
+            session.setLive(isAwaited || catchUpStartMicros < nowMicros - LOW_PRIORITY_TIMEOUT_MICROS);
+        }
     }
 
     private void updateAdmission() {

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.object;
 
+import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.ObjectInventory;
 import io.livemirror.storage.object.ObjectName;
@@ -37,7 +38,7 @@ final class ObjectCollector {
     /** For each other node that may reference objects, the requests since its last message. */
     private final SortedMap<Integer, Integer> unansweredCounts = new TreeMap<>();
 
-    private Collection<Integer> servingNodeIds = List.of();
+    private Collection<Integer> memberNodeIds = List.of();
     private @Nullable GarbageObjects garbage;
     private boolean isDropped;
     private boolean isRunning;
@@ -63,9 +64,12 @@ final class ObjectCollector {
         this.sourceId = sourceId;
     }
 
-    /** A node that has served the source is asked until it replies that it references nothing. */
-    void setServingNodes(Collection<Integer> nodeIds) {
-        servingNodeIds = nodeIds;
+    /**
+     * Every member of the log is asked, because a catalog that this node lacks can make it serve. A former member is asked
+     * until it replies that it references nothing.
+     */
+    void setMemberNodes(Collection<Integer> nodeIds) {
+        memberNodeIds = nodeIds;
         nodeIds.forEach(this::addReader);
     }
 
@@ -73,6 +77,13 @@ final class ObjectCollector {
         if (nodeId != context.transport().getLocalNodeId()
                 && unansweredCounts.putIfAbsent(nodeId, 0) == null
                 && request != null) {
+            request.pendingNodeIds.add(nodeId);
+        }
+    }
+
+    /** Asks {@code nodeId} again, because its next process would not know what it has released. */
+    void onDisconnected(int nodeId) {
+        if (request != null && unansweredCounts.getOrDefault(nodeId, Integer.MAX_VALUE) <= MAX_UNANSWERED_COUNT) {
             request.pendingNodeIds.add(nodeId);
         }
     }
@@ -87,7 +98,7 @@ final class ObjectCollector {
         isDropped = true;
         // The other replicas close their stores at about the same time.
         passIntervalMicros = FIRST_DROP_INTERVAL_MICROS;
-        servingNodeIds = List.of();
+        memberNodeIds = List.of();
         nextPassMicros = Long.MIN_VALUE;
     }
 
@@ -117,6 +128,7 @@ final class ObjectCollector {
     }
 
     private void requestRelease(ObjectInventory.DeletionCandidates candidates) {
+        listVoterIds().forEach(this::addReader);
         request = new Request(candidates);
         context.getReferences()
                 .releaseObjects(sourceId, context.transport().getLocalNodeId(), candidates.names())
@@ -145,8 +157,13 @@ final class ObjectCollector {
         deleteIfReleased(sent);
     }
 
+    private List<Integer> listVoterIds() {
+        ReplaySession session = context.sessions().apply(sourceId);
+        return session == null ? List.of() : session.getVoterIds();
+    }
+
     private void removeFormerReader(int nodeId) {
-        if (!servingNodeIds.contains(nodeId)) {
+        if (!memberNodeIds.contains(nodeId) && !listVoterIds().contains(nodeId)) {
             unansweredCounts.remove(nodeId);
         }
     }

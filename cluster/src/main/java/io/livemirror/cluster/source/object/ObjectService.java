@@ -6,10 +6,12 @@ import io.livemirror.cluster.source.replay.ReplayEnvironment;
 import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.object.ObjectName;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,9 +52,19 @@ public final class ObjectService {
         this.catalog = catalog;
         context = new ObjectContext(transport, environment, sessions);
         scrubber = new ObjectScrubber(context);
-        transport.register(Channel.REPAIR, (nodeId, encoded) -> {
-            ObjectMessage message = ObjectMessage.decodeMessage(encoded);
-            environment.logExecutor().execute(() -> handleMessage(nodeId, message));
+        transport.register(Channel.REPAIR, new MessageReceiver() {
+            @Override
+            public void onMessage(int nodeId, ByteBuffer encoded) {
+                ObjectMessage message = ObjectMessage.decodeMessage(encoded);
+                environment.logExecutor().execute(() -> handleMessage(nodeId, message));
+            }
+
+            @Override
+            public void onDisconnected(int nodeId) {
+                environment
+                        .logExecutor()
+                        .execute(() -> collectors.values().forEach(collector -> collector.onDisconnected(nodeId)));
+            }
         });
         context.runBlocking(
                 "list the dropped sources",
@@ -69,7 +81,7 @@ public final class ObjectService {
         catalog.sources()
                 .values()
                 .forEach(source -> getCollector(source.id())
-                        .setServingNodes(source.placement().servingNodeIds()));
+                        .setMemberNodes(source.placement().logNodeIds()));
     }
 
     /** Sets the timestamps that any gateway has pinned. Each keeps a checkpoint of every source that holds its snapshot. */

@@ -40,8 +40,6 @@ public final class ReplaySession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplaySession.class);
     private static final long TICK_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
 
-    /** On saturated cores, replay at a low priority can be slower than the sender, and would never catch up. */
-    private static final long LOW_PRIORITY_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(20);
     /** A store that has had no memory for this long cannot spill, as on a full disk. */
     private static final long STALL_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(5);
 
@@ -75,7 +73,6 @@ public final class ReplaySession {
     private SourceState appliedState;
     private boolean applying;
     private long nextTickMicros;
-    private long lastLiveMicros;
     private long progressMicros;
     private long checkpointDueMicros = Long.MAX_VALUE;
 
@@ -99,7 +96,6 @@ public final class ReplaySession {
         this.tail = tail;
         log = group.getLog();
         clock = environment.clock();
-        lastLiveMicros = clock.getMicros();
         reader = group.createReader();
         entryShare = environment.entryWindow().createShare(group::markChanged);
         assembler = new BatchAssembler(
@@ -160,13 +156,9 @@ public final class ReplaySession {
         schedule.setBackupWait(waitMicros);
     }
 
-    /**
-     * Replay starts at a low priority. It has a normal one while {@code isLive}, because queries or a sender wait for it, and
-     * after {@link #LOW_PRIORITY_TIMEOUT_MICROS} of catching up.
-     */
+    /** Replay starts at a low priority, and has a normal one while {@code isLive}. */
     public void setLive(boolean isLive) {
-        lastLiveMicros = isLive ? clock.getMicros() : lastLiveMicros;
-        replayer.setLive(isLive || clock.getMicros() - lastLiveMicros > LOW_PRIORITY_TIMEOUT_MICROS);
+        replayer.setLive(isLive);
     }
 
     /** Returns the store once it holds everything that was saved before its restore began, or else null. */
@@ -207,6 +199,10 @@ public final class ReplaySession {
         return store;
     }
 
+    public List<Integer> getVoterIds() {
+        return log.getVoterIds();
+    }
+
     public boolean isUploader() {
         return uploadTerm > 0;
     }
@@ -242,11 +238,11 @@ public final class ReplaySession {
      * skip to those.
      */
     public boolean isStalledBeforeCheckpoint() {
-        return isStalled() && committed.getCheckpointCutIndex() > submittedIndex;
+        return isStalled() && committed.getCheckpointCutIndex() > appliedIndex;
     }
 
     private boolean isStalled() {
-        return applying && replayer.isPaused() && clock.getMicros() - progressMicros > STALL_TIMEOUT_MICROS;
+        return replayer.isPaused() && clock.getMicros() - progressMicros > STALL_TIMEOUT_MICROS;
     }
 
     public long getSubmittedIndex() {
@@ -395,6 +391,7 @@ public final class ReplaySession {
         @Override
         public void onRestored(SourceStore restored) {
             store = restored;
+            progressMicros = clock.getMicros();
             // An empty unit of work publishes the watermark of the checkpoint.
             replayer.submit(new Replayer.Work(List.of(), submittedIndex, submittedState));
             group.markChanged();

@@ -8,6 +8,8 @@ import io.livemirror.storage.SourceStore;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica's memory is full, and its disk has room for the temporary file of an upload but not for a spill. */
 class FullSpillDiskTest {
@@ -33,9 +35,10 @@ class FullSpillDiskTest {
         }
     }
 
-    @Test
-    void followerRestoresTheCheckpointThatItCannotReach() {
-        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 9})
+    void followerRestoresTheCheckpointThatItCannotReach(long seed) {
+        try (SimulatedCluster cluster = new SimulatedCluster(seed, 3)) {
             restartWithoutRoom(cluster.getNode(2));
             SimulatedSender sender = cluster.addSender();
             // No file is uploaded before the outage, in which a read of it would end the replay.

@@ -23,9 +23,10 @@ class ReplayErrorTest {
             assertThat(cluster.findSourceError(sourceId)).startsWith("replay on node 2 failed");
 
             follower.objectStore.isUnreachable = false;
+            follower.restoreListener =
+                    () -> cluster.scheduler.schedule(0, () -> follower.maximumReplayNanos = 100_000 * Scheduler.SECOND);
             long restoreCount = follower.restoreCount;
             cluster.waitUntil("node 2 restores a checkpoint", () -> follower.restoreCount > restoreCount);
-            follower.maximumReplayNanos = 100_000 * Scheduler.SECOND;
             cluster.scheduler.runFor(15 * Scheduler.SECOND);
 
             assertThat(follower.isReady()).isFalse();

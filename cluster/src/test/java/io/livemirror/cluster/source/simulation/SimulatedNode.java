@@ -20,7 +20,7 @@ final class SimulatedNode implements Clock {
     long wallOffsetMicros;
     long maximumWriteNanos = HEALTHY_LATENCY_NANOS;
     long maximumReplayNanos = HEALTHY_LATENCY_NANOS;
-    long maximumLowPriorityDelayNanos;
+    long lowPriorityDelayNanos;
     /** The delay of each task that may use the object store. */
     long maximumBackgroundNanos = 20 * Scheduler.MILLISECOND;
     /** The size of the live log above which the disk counts as full. */
@@ -29,6 +29,7 @@ final class SimulatedNode implements Clock {
     long storageMemoryBytes = 256 << 20;
     long metadataLimitBytes = 256 << 20;
     int restoreCount;
+    Runnable restoreListener = () -> {};
 
     /** Null while the node is down. */
     SimulatedProcess process;

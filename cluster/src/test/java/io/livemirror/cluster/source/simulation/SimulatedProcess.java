@@ -92,7 +92,9 @@ final class SimulatedProcess {
                 catalogs,
                 new TrackingEngine(),
                 createExecutor(() -> node.maximumReplayNanos),
-                createExecutor(() -> node.maximumReplayNanos + node.maximumLowPriorityDelayNanos),
+                task -> scheduler.schedule(
+                        node.lowPriorityDelayNanos + scheduler.random.nextLong(node.maximumReplayNanos),
+                        () -> runTask(task)),
                 backgroundExecutor);
         balancer = new Balancer(catalogs, transport, () -> LoadReport.collect(sourceNode), this::submitLogTask);
         scheduleEviction();
@@ -198,6 +200,7 @@ final class SimulatedProcess {
             SourceStore store = engine.openStore(sourceId, checkpointName, listener);
             node.restoreCount += checkpointName == null ? 0 : 1;
             openedStores.add(store);
+            node.restoreListener.run();
             return store;
         }
 
