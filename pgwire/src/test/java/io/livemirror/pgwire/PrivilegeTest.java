@@ -71,6 +71,16 @@ class PrivilegeTest extends ServerTestBase {
     }
 
     @Test
+    void comparisonWithArrayElementsDoesNotFailOnARowThatAViewFilters() throws IOException {
+        client.queryRows("""
+                CREATE VIEW member AS SELECT t.* FROM (VALUES (1, 'a'), (2, 'b')) t (id, name) JOIN generate_series(-1, 1) team ON team = id;
+                GRANT SELECT ON member TO analyst""");
+        assertThat(analyst.queryRows(
+                        "SELECT id FROM member WHERE CASE WHEN id > 1 THEN name ~ ANY ('{(}') ELSE true END"))
+                .containsExactly("1");
+    }
+
+    @Test
     void rowThatAViewFiltersCausesNoError() throws IOException {
         client.queryRows("""
                 CREATE VIEW employee AS SELECT * FROM (VALUES (1, 600, 3000000000, ARRAY[600]), (2, 1200, 6000000000, ARRAY[1200]))

@@ -33,6 +33,7 @@ class QueryStructureTest {
         try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
             loadTables(databases, sourceCount);
             compareQueries(databases, SEED * 31 + sourceCount, QUERY_COUNT);
+            assertHiddenRowsCauseNoError(databases);
             if (nodeCount > 1) {
                 // At 0 every exchange runs. At 4 a grouping starts without its exchange, and most then exceed the
                 // limit.
@@ -44,6 +45,18 @@ class QueryStructureTest {
             Map<Verdict, Long> counts = databases.checkComparisons();
             System.out.printf("sourceCount=%d: %s%n", sourceCount, counts);
             assertThat(counts.get(Verdict.SAME_ROWS)).isGreaterThan(QUERY_COUNT);
+        }
+    }
+
+    /** PostgreSQL's views are no barriers by default, so it is no reference here. */
+    private static void assertHiddenRowsCauseNoError(DifferentialDatabases databases) throws SQLException {
+        Sql.execute(databases.livemirror, "CREATE VIEW lowest AS SELECT l.id FROM large l JOIN c ON l.id + c.id = 0");
+        for (String value : List.of("1 / o.id", "(SELECT id FROM a)")) {
+            assertThat(Sql.queryRows(
+                            databases.livemirror,
+                            "SELECT (SELECT id FROM lowest v WHERE v.id < 1 OR v.id < %s ORDER BY v.id + o.id LIMIT 1) FROM c o WHERE id = 0"
+                                    .formatted(value)))
+                    .containsExactly("0");
         }
     }
 
@@ -104,6 +117,8 @@ class QueryStructureTest {
             }
         });
         databases.executeOnBoth("CREATE VIEW totals (key, total) AS SELECT k, sum(x) FROM a GROUP BY k");
+        databases.executeOnBoth(
+                "CREATE VIEW visible AS SELECT l.*, c.y AS z FROM large l LEFT JOIN c ON c.id = l.k WHERE l.x > 0");
     }
 
     private static List<String> readQueries() throws IOException {

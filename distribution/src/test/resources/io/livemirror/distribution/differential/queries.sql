@@ -349,3 +349,16 @@ SELECT l.id, (SELECT max(CASE WHEN r.id < l.y THEN 6 / l.y END) FROM c r) FROM (
 SELECT l.id, (SELECT count(*) FROM c r WHERE (l.id = 0 AND r.k NOT IN (SELECT b.k + 1 FROM b WHERE b.id > r.id ORDER BY 1 LIMIT 2 OFFSET 2)) OR l.id > 7) FROM a l
 SELECT l.id, (SELECT count(*) FROM c r WHERE l.id < 7 OR (SELECT max(n.k + 1) FROM (SELECT k FROM b WHERE b.id > r.id ORDER BY 1 OFFSET 2) n) < l.id - 7) FROM a l
 SELECT l.id, (SELECT count(*) FROM c r WHERE (l.id < 7 AND (SELECT b.k + 1 FROM b WHERE b.id > r.id ORDER BY 1 LIMIT 1 OFFSET 2) > 0) IS TRUE) FROM a l
+
+-- The subscripts of a null value are not evaluated
+SELECT id, (CASE WHEN x <> 0 THEN ARRAY[id, k] END)[6 / x], (nullif(ARRAY[x, 1], '{0,1}'))[6 / x:2], (CASE WHEN x <> 0 THEN '{{1,2},{3,4}}'::int[] END)[1][6 / x] FROM large
+SELECT id, (CASE WHEN x <> 0 THEN '[[1,2],[3,4]]'::jsonb END)[4 / x][3 / x], (CASE WHEN id < 0 THEN ARRAY[id] END)[6 / x] FROM large
+SELECT make_interval(0, 0, 1, 2147483647, 0, 0, 1e308)
+
+-- Guards of a comparison with an array's elements
+SELECT count(id::text ~ ANY (CASE WHEN x = 0 THEN '{(}' ELSE '{1}'::text[] END)) FILTER (WHERE x <> 0), count('1' ~ ANY (CASE WHEN x = 0 THEN '{(}' ELSE '{1}'::text[] END)) FILTER (WHERE x <> 0) FROM large
+
+-- Conditions on a view whose values are constant during its scan
+SELECT id, (SELECT v.id FROM visible v WHERE v.id > a.id AND v.id < a.id + a.x ORDER BY v.y, v.id LIMIT 1), (SELECT count(*) FROM (SELECT FROM visible WHERE coalesce(z, 0) < a.x + 1 LIMIT 50) s) FROM a
+SELECT id FROM visible WHERE id > (SELECT max(id) FROM a) AND (y IS NULL OR y <> (SELECT min(id) + 1 FROM b)) AND k IS DISTINCT FROM (SELECT id FROM empty)
+SELECT (SELECT v.id FROM visible v WHERE v.id < 60 / a.id ORDER BY v.y, v.id LIMIT 1) FROM a

@@ -6,6 +6,7 @@ import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Prefilters;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.join.HashJoin;
 import io.livemirror.execution.plan.PlanNode;
@@ -70,14 +71,14 @@ record ExecutionScope(
         Expression folded =
                 sessionContext == null ? expression : ConstantFolder.foldForExecution(expression, sessionContext);
         if (references.isEmpty() || !Expressions.containsNode(folded, OuterReference.class::isInstance)) {
-            return folded;
+            return Prefilters.resolvePrefilters(folded);
         }
         Expression substituted = Expressions.rewriteBottomUp(
                 folded,
                 node -> node instanceof OuterReference reference && references.containsKey(reference.id())
                         ? references.get(reference.id())
                         : node);
-        return ConstantFolder.foldForExecution(substituted, null);
+        return Prefilters.resolvePrefilters(ConstantFolder.foldForExecution(substituted, null));
     }
 
     /** Returns a copy of {@code node} with its own expressions bound, and the same inputs. */

@@ -86,7 +86,10 @@ public final class ExpressionCompiler {
         if (factory == null) {
             throw LivemirrorException.createUnsupported("set-returning function " + call.name() + " in this position");
         }
-        return compileKernel(call.arguments(), factory.createKernel(call, context));
+        Kernel kernel = factory.createKernel(call, context);
+        return SubscriptEvaluator.hasComputedSubscript(call)
+                ? new SubscriptEvaluator(call, kernel, this)
+                : compileKernel(call.arguments(), kernel);
     }
 
     private Evaluator compileCast(Cast cast) {

@@ -286,28 +286,15 @@ public final class ExpressionResolver {
                         "a jsonb subscript must be integer or text, not "
                                 + index.type().formatName());
             }
-            return skipIfNull(
-                    array, List.of(index), resolveOperator("#>", array, resolveArray(List.of(index), DataType.TEXT)));
+            return resolveOperator("#>", array, resolveArray(List.of(index), DataType.TEXT));
         }
         return resolveSubscripts(array, List.of(index));
-    }
-
-    /** PostgreSQL does not compute the subscript of a null value, so the subscript cannot fail in those rows. */
-    private static Expression skipIfNull(Expression array, List<Expression> indexes, Expression element) {
-        // The test repeats the array, so a chain of tests would grow exponentially.
-        if (indexes.stream()
-                        .allMatch(index -> Expressions.findColumns(index).isEmpty() || index instanceof ColumnReference)
-                || Expressions.containsNode(array, Case.class::isInstance)) {
-            return element;
-        }
-        return new Case(List.of(new When(new IsNull(array), Literal.ofNull(element.type()))), element, element.type());
     }
 
     /** Returns {@code array[i][j]...}, with one of {@code indexes} for each dimension. */
     public static Expression resolveSubscripts(Expression array, List<Expression> indexes) {
         List<Expression> arguments = coerceSubscripts(array, indexes.toArray(Expression[]::new));
-        Expression element = new Call("array_element", arguments, array.type().getElementType());
-        return skipIfNull(array, indexes, element);
+        return new Call("array_element", arguments, array.type().getElementType());
     }
 
     public static Expression resolveSlice(Expression array, Expression lower, Expression upper) {

@@ -126,6 +126,8 @@ public final class Expressions {
     /** Returns whether some values of its children make {@code node} raise an error. */
     public static boolean isFallibleOperation(Expression node) {
         return (node instanceof Expression.Call call && !isInfallible(call))
+                || (node instanceof Expression.ArrayComparison comparison
+                        && containsNode(comparison.predicate(), Expressions::isFallibleOperation))
                 || (node instanceof Expression.Cast cast
                         && !isWidening(cast.operand().type(), cast.type()));
     }

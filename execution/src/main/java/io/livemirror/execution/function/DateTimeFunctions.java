@@ -346,6 +346,10 @@ final class DateTimeFunctions {
         for (int index = 0; index < Math.min(row.getCount(), fields.length); index++) {
             fields[index] = row.getLong(index);
         }
+        Interval withoutSeconds = Interval.ofFinite(
+                fields[0] * 12 + fields[1],
+                fields[2] * 7 + fields[3],
+                fields[4] * DateTimes.MICROS_PER_HOUR + fields[5] * DateTimes.MICROS_PER_MINUTE);
         double seconds = row.getCount() > fields.length ? row.getDouble(fields.length) : 0;
         if (Double.isFinite(seconds)) {
             ArithmeticOperators.checkFloatingPoint(seconds * 1e6, false, true);
@@ -354,10 +358,6 @@ final class DateTimeFunctions {
         if (!(micros >= -0x1p63 && micros < 0x1p63)) {
             throw Interval.createOutOfRange();
         }
-        return Interval.ofFinite(
-                        fields[0] * 12 + fields[1],
-                        fields[2] * 7 + fields[3],
-                        fields[4] * DateTimes.MICROS_PER_HOUR + fields[5] * DateTimes.MICROS_PER_MINUTE)
-                .add(new Interval(0, 0, (long) micros));
+        return withoutSeconds.add(new Interval(0, 0, (long) micros));
     }
 }

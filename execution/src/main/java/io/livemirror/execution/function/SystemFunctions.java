@@ -21,6 +21,7 @@ import io.livemirror.execution.expression.Expression.Call;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.expression.ExpressionResolver;
+import io.livemirror.execution.expression.Prefilters;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +54,7 @@ final class SystemFunctions {
                 row -> Arrays.stream(row.getValues()).filter(Objects::nonNull).count());
         registry.addNullableKernel("greatest(any...) anyelement", SystemFunctions::createExtremeKernel);
         registry.addNullableKernel("least(any...) anyelement", SystemFunctions::createExtremeKernel);
+        registry.addKernel(Prefilters.FUNCTION_NAME + "(bool) bool", (_, _) -> (arguments, _) -> arguments[0]);
         registry.addNullableKernel("nullif(any, any) anyelement", SystemFunctions::createNullIfKernel);
         registry.addFunction("quote_ident(text) text", row -> PostgresNames.quoteIdentifier(row.getString(0)));
         for (String type : List.of("text", "anyelement")) {

@@ -3,7 +3,6 @@ package io.livemirror.sql.optimizer;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
-import io.livemirror.sql.logical.LogicalOperator.Limit;
 
 /** Runs the logical rewrites in order. */
 public final class Optimizer {
@@ -33,7 +32,6 @@ public final class Optimizer {
         plan = new GroupKeyReducer(sourceCount == 1).reduceKeys(aggregation.pushAggregates(plan));
         plan = new BuildSidePushdown(allocator, estimator).pushExpressions(plan);
         plan = new UuidKeyRewriter(allocator).rewritePlan(GroupTopNPushdown.pushLimits(plan));
-        return ConjunctOrder.orderConjuncts(plan)
-                .rewriteBottomUp(node -> node.getOperator().equals(Limit.BARRIER) ? node.getInput() : node);
+        return BarrierRemoval.removeBarriers(ConjunctOrder.orderConjuncts(plan));
     }
 }

@@ -119,6 +119,23 @@ class PlanShapeTest {
                 .isEqualTo(formatShape("SELECT 1 FROM (" + pairs + ") p WHERE status LIKE 'a%'"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            parcel WHERE status > 'a' | v.order_id < o.order_id + 100 | true
+            parcel WHERE status > 'a' | v.order_id < (SELECT max(order_id) FROM orders) | true
+            parcel LEFT JOIN orders USING (order_id) | v.order_id < o.order_id + 100 | true
+            orders LEFT JOIN parcel USING (order_id) | coalesce(v.order_id, 0) < o.order_id + 100 | false
+            parcel WHERE status > 'a' | v.order_id - 100 < o.order_id | false
+            parcel WHERE status > 'a' | v.order_id < o.order_id + random() | false
+            """)
+    void prefiltersTheScanOfAViewByValuesThatAreConstantDuringIt(String from, String condition, boolean isExpected) {
+        catalog.addView("v", "SELECT parcel.order_id, status FROM " + from, "order_id", "status");
+        String plan = catalog.explainQuery("SELECT (SELECT status FROM v WHERE " + condition
+                + " ORDER BY status || o.channel LIMIT 1) FROM orders o");
+
+        assertThat(plan.contains("prefilter(")).as(plan).isEqualTo(isExpected);
+    }
+
     @Test
     void pushesImpliedPredicatesToBothScans() {
         assertThat(catalog.explainQuery("SELECT 1 FROM parcel JOIN orders USING (order_id) WHERE orders.order_id = 7")
