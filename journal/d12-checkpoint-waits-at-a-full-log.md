@@ -14,7 +14,7 @@ batches before the entry was rejected, because the disk may be the limit.
 
 ## Test
 
-`FullLogTest.checkpointAtAFullLogDoesNotWaitBehindRefusedBatches`. The cluster benchmark was not run again.
+`FullLogTest.checkpointAtAFullLogDoesNotWaitBehindRefusedBatches`. `d12-rolling-restart.md` has a run of that size on one machine.
 
 ## Cost
 
