@@ -24,7 +24,7 @@ from pgwire import Connection, Result, SqlError, format_value, parse_timestamp
 
 parser = argparse.ArgumentParser(description=__doc__)
 for option, default in dict(seed=1, nodes=3, sources=2, tables=40, duration=150, changes=30, padding=20, max_key_count=20_000,
-                            checkpoint_interval=2, faults="", log_directory="").items():
+                            checkpoint_interval=2, delay_seconds=0, faults="", log_directory="").items():
     parser.add_argument("--" + option.replace("_", "-"), type=type(default), default=default)
 parser.add_argument("--s3", action="store_true")
 parser.add_argument("--control", action="store_true", help="inject no fault")
@@ -96,10 +96,14 @@ class Source:
         self.cluster, self.name, self.model = cluster, name, Model()
         self.transactions: list[tuple[int, list[Record]]] = []
         self.chunks: list[bytes] = []
-        self.watermark = self.commit_timestamp = get_micros()
+        self.delay_micros = 1_000_000 * OPTIONS.delay_seconds if name == "s0" else 0
+        self.watermark = self.commit_timestamp = self.read_clock()
         self.ingest = cluster.open_ingest(name)
         self.needs_restart = False
         self.silence_seconds = 0.0
+
+    def read_clock(self) -> int:
+        return get_micros() - self.delay_micros
 
     def generate_change(self, rare_probability: float) -> Record:
         index = choose_table_index()
@@ -141,12 +145,12 @@ class Source:
         for _ in range(12_000 if is_large else random.randrange(OPTIONS.changes)):
             changes.append(self.generate_change(0.001 if is_large else 0.008))
             self.model.apply_change(changes[-1])
-        timestamp = random.choice((*[get_micros()] * 6, self.commit_timestamp, self.watermark - 5000))
+        timestamp = random.choice((*[self.read_clock()] * 6, self.commit_timestamp, self.watermark - 5000))
         self.commit_timestamp = max(timestamp, self.commit_timestamp, self.watermark + 1)
         self.transactions.append((self.commit_timestamp, changes))
         chunk = encode_transaction(len(self.transactions), timestamp, changes)
         if random.random() < 0.6:
-            self.watermark = max(self.commit_timestamp, random.choice((0, get_micros())))
+            self.watermark = max(self.commit_timestamp, random.choice((0, self.read_clock())))
             chunk += encode_heartbeat(self.watermark)
         self.chunks.append(chunk)
         self.ingest.send(chunk)
