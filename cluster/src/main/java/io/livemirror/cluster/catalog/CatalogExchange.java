@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -94,10 +95,11 @@ public final class CatalogExchange implements MessageReceiver {
         refusalVersions.put(nodeId, catalogs.getCatalog().version());
     }
 
-    /** Returns the peers that may run without {@code version}. */
-    synchronized Set<Integer> listOutdatedNodeIds(long version) {
-        Set<Integer> nodeIds = new TreeSet<>(listPeerIds());
-        nodeIds.removeIf(nodeId -> acknowledgedVersions.getOrDefault(nodeId, 0L) >= version
+    /** Returns those of {@code candidateIds} that may run without {@code version}, which this node has. */
+    synchronized Set<Integer> listOutdatedNodeIds(Collection<Integer> candidateIds, long version) {
+        Set<Integer> nodeIds = new TreeSet<>(candidateIds);
+        nodeIds.removeIf(nodeId -> nodeId == transport.getLocalNodeId()
+                || acknowledgedVersions.getOrDefault(nodeId, 0L) >= version
                 || refusalVersions.getOrDefault(nodeId, 0L) >= version);
         return nodeIds;
     }
@@ -143,15 +145,16 @@ public final class CatalogExchange implements MessageReceiver {
         peerIds.forEach(nodeId -> transport.send(nodeId, Channel.CATALOG, encodeHeader(CONTENT, 0)));
     }
 
-    /** Returns whether a majority, with this node, had no newer version than it when asked at or after {@code sinceNanos}. */
+    /** Returns whether a majority of the voters had no newer version than this node when asked at or after {@code sinceNanos}. */
     synchronized boolean isConfirmedByMajority(long sinceNanos) {
-        List<Integer> peerIds = listPeerIds();
-        long confirmedCount = peerIds.stream()
-                .filter(nodeId -> confirmedNanos.getOrDefault(nodeId, sinceNanos - 1) - sinceNanos >= 0
-                        && acknowledgedVersions.getOrDefault(nodeId, 0L)
-                                <= catalogs.getCatalog().version())
+        Catalog catalog = catalogs.getCatalog();
+        List<Integer> voterIds = Majorities.listVoterIds(catalog);
+        long confirmedCount = voterIds.stream()
+                .filter(nodeId -> nodeId == transport.getLocalNodeId()
+                        || (confirmedNanos.getOrDefault(nodeId, sinceNanos - 1) - sinceNanos >= 0
+                                && acknowledgedVersions.getOrDefault(nodeId, 0L) <= catalog.version()))
                 .count();
-        return 2 * (confirmedCount + 1) > peerIds.size() + 1;
+        return voterIds.isEmpty() || 2 * confirmedCount > voterIds.size();
     }
 
     /** Returns whether a request was outstanding. */

@@ -5,6 +5,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.protocol.transport.Transport;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -34,6 +35,7 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
 
     private final CatalogService catalogs;
     private final CatalogExchange exchange;
+    private final VoterHistory voters;
     // One thread can block on the object store, which must not delay a peer's catalog.
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
             2, Thread.ofPlatform().name("catalog-", 1).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
@@ -52,10 +54,12 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
         this.catalogs = catalogs;
         exchange = new CatalogExchange(catalogs, transport, executor);
         previousCatalog = catalogs.getCatalog();
+        voters = new VoterHistory(exchange, previousCatalog);
     }
 
     public static CatalogPropagator start(CatalogService catalogs, Transport transport) {
         CatalogPropagator propagator = new CatalogPropagator(catalogs, transport);
+        catalogs.addListener(propagator.voters::recordCatalog);
         catalogs.addListener(propagator::recordRevocation);
         catalogs.setAnnouncer(propagator::announceVersion);
         var _ = propagator.executor.scheduleWithFixedDelay(
@@ -103,8 +107,9 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
             return;
         }
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        Set<Integer> nodeIds = exchange.listOutdatedNodeIds(version);
-        while (isMajority(nodeIds)) {
+        Set<Integer> readerIds = new HashSet<>();
+        Set<Integer> nodeIds = voters.listOutdatedMajorityIds(version, readerIds);
+        while (!nodeIds.isEmpty()) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new LivemirrorException(
                         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
@@ -114,21 +119,19 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
             }
             exchange.requestVersions();
             LockSupport.parkNanos(MAX_CHECK_INTERVAL_NANOS);
-            nodeIds.retainAll(exchange.listOutdatedNodeIds(version));
-            if (isMajority(nodeIds)) {
-                nodeIds.removeAll(storeReaderProbe.apply(nodeIds));
+            nodeIds = voters.listOutdatedMajorityIds(version, readerIds);
+            if (!nodeIds.isEmpty()) {
+                readerIds.addAll(storeReaderProbe.apply(nodeIds));
+                nodeIds = voters.listOutdatedMajorityIds(version, readerIds);
             }
         }
-        if (!nodeIds.isEmpty()) {
+        if (!readerIds.containsAll(
+                exchange.listOutdatedNodeIds(getCatalog().nodes().keySet(), version))) {
             // Until now, the others could renew these nodes' leases.
             exchange.requestVersions();
             exchange.waitForAllNodes(version, RIGHTS_LEASE);
         }
         enforcedVersion.accumulateAndGet(version, Math::max);
-    }
-
-    private boolean isMajority(Set<Integer> nodeIds) {
-        return 2 * nodeIds.size() > getCatalog().nodes().size();
     }
 
     /** Like {@link #confirmCatalog}, but returns the known version after {@code timeout}. */
@@ -153,7 +156,8 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
     private void announceVersion(long version) {
         exchange.announceVersion(version, ACKNOWLEDGEMENT_TIMEOUT);
         if (revocationVersion >= version) {
-            boolean canRenewLeases = isMajority(exchange.listOutdatedNodeIds(version));
+            boolean canRenewLeases =
+                    !voters.listOutdatedMajorityIds(version, Set.of()).isEmpty();
             exchange.waitForAllNodes(version, RIGHTS_LEASE);
             if (!canRenewLeases) {
                 enforcedVersion.accumulateAndGet(version, Math::max);
@@ -199,7 +203,7 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
 
     private void requestConfirmation() {
         startRead();
-        if (isStoreUnavailable()) {
+        if (voters.pruneFormerSets() || isStoreUnavailable()) {
             exchange.requestVersions();
         }
     }

@@ -27,7 +27,10 @@ public record ClusterIdentity(
         String versionIds,
         boolean restorePending) {
     /** A data directory. It has lost what its node had logged for the sources below {@code firstSourceId}. */
-    public record NodeDisk(String id, int firstSourceId) {}
+    public record NodeDisk(String id, int firstSourceId) {
+        /** The id of a disk that the operator has declared lost. */
+        public static final String LOST_ID = "lost";
+    }
 
     private static final int VERSION_ID_LENGTH = 8;
     private static final int MAX_VERSION_ID_COUNT = 256;

@@ -183,7 +183,8 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
                     editor.removeNode(nodeId);
                     // A process that is only cut off stops when it finds that its disk is no longer registered.
                     ClusterIdentity.NodeDisk lostDisk = new ClusterIdentity.NodeDisk(
-                            "lost", editor.getCatalog().nextId());
+                            ClusterIdentity.NodeDisk.LOST_ID,
+                            editor.getCatalog().nextId());
                     editor.updateIdentity(identity -> identity.withDisk(nodeId, lostDisk));
                 }
             }

@@ -86,6 +86,41 @@ class CatalogConfirmationTest {
         third.requireRevocations(baseVersion);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppedGatewaysAndDrainedNodesDoNotCountInAnOutageOfTheStore(boolean isGateway) {
+        first.update(editor -> List.of(4, 5, 6)
+                .forEach(nodeId ->
+                        editor.putNode(new NodeDefinition(nodeId, "localhost", 1, 2, 3, 4, "", true, isGateway))));
+        thirdStore.isAvailable = false;
+
+        assertThat(propagators.getLast().confirmCatalog()).isEqualTo(first.getCatalog());
+    }
+
+    @Test
+    void revocationCountsTheMajorityOfAnOlderCatalogUntilItIsDeclaredLost() {
+        CatalogPropagator third = propagators.getLast();
+        long baseVersion = first.update(CatalogEditor::allocateId).version();
+        for (int nodeId : List.of(1, 2)) {
+            CatalogExchange.requestCatalog(new DirectTransport(nodeId), 3, baseVersion);
+        }
+        isThirdConnected = false;
+        first.update(editor -> {
+            editor.putNode(new NodeDefinition(4, "localhost", 1, 2, 3, 4, "", false));
+            editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password"));
+        });
+        third.confirmCatalog();
+        receivers.get(3).onRefused(4);
+
+        assertThatThrownBy(() -> third.requireRevocations(baseVersion, Duration.ofMillis(50)))
+                .hasMessageContaining("nodes [1, 2]");
+
+        first.update(editor -> editor.updateIdentity(
+                identity -> identity.withDisk(2, new ClusterIdentity.NodeDisk(ClusterIdentity.NodeDisk.LOST_ID, 0))));
+        third.confirmCatalog();
+        third.requireRevocations(baseVersion);
+    }
+
     private final class DirectTransport implements Transport {
         private final int localNodeId;
 

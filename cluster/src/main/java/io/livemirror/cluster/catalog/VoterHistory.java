@@ -1,0 +1,62 @@
+package io.livemirror.cluster.catalog;
+
+import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Finds the nodes that can confirm each other's outdated rights. They count the voters of their own catalog. Thread-safe. */
+final class VoterHistory {
+    /** The voters of the catalogs before {@code endVersion}. */
+    private record VoterSet(List<Integer> voterIds, long endVersion) {}
+
+    private final CatalogExchange exchange;
+    private final List<VoterSet> formerSets = new ArrayList<>();
+    private Catalog catalog;
+
+    VoterHistory(CatalogExchange exchange, Catalog catalog) {
+        this.exchange = exchange;
+        this.catalog = catalog;
+    }
+
+    synchronized void recordCatalog(Catalog newer) {
+        List<Integer> voterIds = Majorities.listVoterIds(catalog);
+        if (!voterIds.equals(Majorities.listVoterIds(newer))) {
+            formerSets.add(new VoterSet(voterIds, newer.version()));
+        }
+        catalog = newer;
+        pruneFormerSets();
+    }
+
+    /** Forgets the sets of which no majority can be outdated, and returns whether any remains. */
+    synchronized boolean pruneFormerSets() {
+        formerSets.removeIf(set -> listMajorityIds(set, Set.of()).isEmpty());
+        return !formerSets.isEmpty();
+    }
+
+    /** Returns the members of each majority that may lack {@code version}, which {@code currentIds} are known to have. */
+    synchronized Set<Integer> listOutdatedMajorityIds(long version, Set<Integer> currentIds) {
+        List<Integer> voterIds = Majorities.listVoterIds(catalog);
+        Set<Integer> nodeIds = new TreeSet<>(listMajorityIds(new VoterSet(voterIds, version), currentIds));
+        for (VoterSet set : formerSets) {
+            nodeIds.addAll(listMajorityIds(new VoterSet(set.voterIds, Math.min(version, set.endVersion)), currentIds));
+        }
+        // The sets before this node's start are unknown. Two nodes that were silent since can be a majority of one.
+        Set<Integer> silentIds = exchange.listOutdatedNodeIds(voterIds, 1);
+        silentIds.removeAll(currentIds);
+        if (silentIds.size() > 1) {
+            nodeIds.addAll(silentIds);
+        }
+        return nodeIds;
+    }
+
+    private Set<Integer> listMajorityIds(VoterSet set, Set<Integer> currentIds) {
+        Set<Integer> nodeIds = exchange.listOutdatedNodeIds(set.voterIds, set.endVersion);
+        nodeIds.removeIf(nodeId -> {
+            NodeDisk disk = catalog.identity().disks().get(nodeId);
+            return currentIds.contains(nodeId) || (disk != null && disk.id().equals(NodeDisk.LOST_ID));
+        });
+        return Majorities.isMajority(nodeIds, set.voterIds) ? nodeIds : Set.of();
+    }
+}
