@@ -38,6 +38,9 @@ public final class IngestClient implements AutoCloseable {
 
     private record Response(IngestMessage.Directory directory, Description description) {}
 
+    /** A connection that closed between the directory and the description, as that of a node without a majority does. */
+    private record IncompleteResponse(String cause) {}
+
     public IngestClient(ClientOptions options) {
         this.options = options;
         connector = new Connector(options);
@@ -150,6 +153,11 @@ public final class IngestClient implements AutoCloseable {
                             connector.preferServer(server);
                             return response;
                         }
+                        case IncompleteResponse(String cause) -> {
+                            hasReachedCluster = true;
+                            causes.add(cause
+                                    + " (the node sent no definitions, for which it needs a majority of the nodes)");
+                        }
                         case Failure failure -> throw failure.toException();
                         case Object cause -> causes.add(cause.toString());
                     }
@@ -244,7 +252,7 @@ public final class IngestClient implements AutoCloseable {
 
         @Override
         public void onClosed(String cause) {
-            outcome.complete(cause);
+            outcome.complete(directory == null ? cause : new IncompleteResponse(cause));
         }
     }
 }

@@ -8,6 +8,7 @@ import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.transport.EventLoops;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
@@ -28,6 +29,7 @@ class IngestClientTest {
 
     private final EventLoopGroup eventLoops = EventLoops.create("test-server", 1);
     private final AtomicInteger requestCount = new AtomicInteger();
+    private volatile boolean sendsDirectoryBeforeClosing;
 
     @AfterEach
     void stopServer() {
@@ -45,6 +47,14 @@ class IngestClientTest {
     void firstContactFailsAfterThreeAttempts() {
         try (IngestClient client = connectToServer(requestNumber -> requestNumber > 3)) {
             assertThatThrownBy(client::describeCluster).hasMessageContaining("cannot reach any node: 127.0.0.1:");
+        }
+    }
+
+    @Test
+    void firstContactWithANodeThatLacksAMajorityIsRetriedForLonger() {
+        sendsDirectoryBeforeClosing = true;
+        try (IngestClient client = connectToServer(requestNumber -> requestNumber > 5)) {
+            assertThat(client.describeCluster()).isEqualTo(DESCRIPTION);
         }
     }
 
@@ -165,6 +175,8 @@ class IngestClientTest {
             if (isAnswered.test(requestCount.incrementAndGet())) {
                 var _ = context.write(directory);
                 var _ = context.writeAndFlush(description);
+            } else if (sendsDirectoryBeforeClosing) {
+                var _ = context.writeAndFlush(directory).addListener(ChannelFutureListener.CLOSE);
             } else {
                 var _ = context.close();
             }

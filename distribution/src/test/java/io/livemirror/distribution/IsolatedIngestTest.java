@@ -16,15 +16,40 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** A node that alone holds a source, and reaches neither the object store nor the other node, which could revoke a right. */
+/** The ingest port of a node that reaches no other node. */
 class IsolatedIngestTest {
+    /** If an older copy of the object store were put back, the other node would give the table's id to another table. */
+    @Test
+    void tableIsDescribedOnlyOnceAMajorityHasIt() throws Exception {
+        try (TestCluster cluster = new TestCluster(2, "1g")) {
+            cluster.execute("CREATE TABLE parcel (id int PRIMARY KEY)");
+            try (IngestClient client = cluster.createIngestClient()) {
+                assertThat(client.listTables()).hasSize(1);
+                cluster.getProcesses().stopNode(2);
+                cluster.execute("CREATE ROLE reader");
+                assertThat(client.listTables()).hasSize(1);
+            }
+            cluster.execute("CREATE TABLE note (id int PRIMARY KEY); CREATE SOURCE late");
+            ClientOptions options = ClientOptions.forServers(cluster.getIngestAddresses());
+            try (IngestClient client = new IngestClient(options.withOutageTimeout(Duration.ofSeconds(1)))) {
+                assertThatThrownBy(client::listTables).hasMessageContaining("needs a majority");
+                assertThatThrownBy(() -> client.openSource("late")).hasMessageContaining("needs a majority");
+            }
+            try (IngestClient client = new IngestClient(options)) {
+                cluster.startStoppedNodes();
+                assertThat(client.listTables()).hasSize(2);
+            }
+        }
+    }
+
+    /** The node alone holds a source and loses the object store, through which the other node could revoke a right. */
     @Test
     void nodeServesNoRoleUntilItCanConfirmItsRights() throws Exception {
         try (TestCluster cluster = new TestCluster(1, "1g")) {
             cluster.execute("CREATE SOURCE shard; CREATE USER agent; GRANT INGEST ON SOURCE shard TO agent");
             Path store = cluster.getDirectory().resolve("objects");
             new CatalogService(new DirectoryObjectStore(store))
-                    .update(editor -> editor.putNode(new NodeDefinition(2, "127.0.0.1", 0, 0, 0, 0, "", true)));
+                    .update(editor -> editor.putNode(new NodeDefinition(2, "127.0.0.1", 0, 0, 0, 0, "", false)));
             cluster.execute("CREATE TABLE parcel (id int PRIMARY KEY)");
             ClientOptions options =
                     ClientOptions.forServers(cluster.getIngestAddresses()).withCredentials("agent", null);

@@ -1,6 +1,7 @@
 package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
@@ -144,6 +145,11 @@ public final class SqlService implements AutoCloseable {
     /** Like {@link #confirmRights}, but returns false after {@code timeout}. */
     public boolean tryConfirmRights(RoleDefinition role, Duration timeout) {
         return !needsConfirmation(role) || environment.propagator().tryConfirmRights(timeout);
+    }
+
+    /** See {@link CatalogPropagator#waitForReplicatedTables}. */
+    public boolean waitForReplicatedTables(Catalog catalog, Duration timeout) {
+        return environment.propagator().waitForReplicatedTables(catalog, timeout);
     }
 
     private boolean needsConfirmation(RoleDefinition role) {

@@ -95,6 +95,14 @@ public final class CatalogExchange implements MessageReceiver {
         refusalVersions.put(nodeId, catalogs.getCatalog().version());
     }
 
+    /** Returns this node, and the peers that have synced {@code version} to their disks. */
+    synchronized Set<Integer> listHolderIds(long version) {
+        Set<Integer> nodeIds = new TreeSet<>(listPeerIds());
+        nodeIds.removeIf(nodeId -> acknowledgedVersions.getOrDefault(nodeId, 0L) < version);
+        nodeIds.add(transport.getLocalNodeId());
+        return nodeIds;
+    }
+
     /** Returns those of {@code candidateIds} that may run without {@code version}, which this node has. */
     synchronized Set<Integer> listOutdatedNodeIds(Collection<Integer> candidateIds, long version) {
         Set<Integer> nodeIds = new TreeSet<>(candidateIds);

@@ -48,6 +48,10 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
     private volatile @Nullable LivemirrorException readFailure;
     private volatile long revocationVersion;
     private volatile UnaryOperator<Set<Integer>> storeReaderProbe = _ -> Set.of();
+    private volatile long listenedVersion;
+    /** No table was changed and no source created between this version and {@code listenedVersion}. */
+    private volatile long tablesVersion;
+
     private Catalog previousCatalog;
 
     private CatalogPropagator(CatalogService catalogs, Transport transport) {
@@ -55,6 +59,7 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
         exchange = new CatalogExchange(catalogs, transport, executor);
         previousCatalog = catalogs.getCatalog();
         voters = new VoterHistory(exchange, previousCatalog);
+        tablesVersion = previousCatalog.definitionVersion();
     }
 
     public static CatalogPropagator start(CatalogService catalogs, Transport transport) {
@@ -86,6 +91,33 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
     /** Like {@link #confirmRights}, but returns false after {@code timeout}. */
     public boolean tryConfirmRights(Duration timeout) {
         return waitForConfirmation(System.nanoTime() - RIGHTS_LEASE.toNanos(), timeout);
+    }
+
+    /**
+     * Returns whether a majority has the tables and sources of {@code catalog} within {@code timeout}. Otherwise a cluster that starts on an
+     * older copy of the object store could give their ids and versions to others.
+     */
+    public boolean waitForReplicatedTables(Catalog catalog, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!checkReplication(catalog)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                return false;
+            }
+            LockSupport.parkNanos(MAX_CHECK_INTERVAL_NANOS);
+        }
+        return true;
+    }
+
+    /** Asks the peers for their versions if the result is false. */
+    private boolean checkReplication(Catalog catalog) {
+        // The listener runs after a catalog becomes visible.
+        long version =
+                catalog.version() > listenedVersion ? catalog.version() : Math.min(catalog.version(), tablesVersion);
+        if (Majorities.formsMajority(exchange.listHolderIds(version), catalog)) {
+            return true;
+        }
+        exchange.requestVersions();
+        return false;
     }
 
     /** Sets a function that returns those of some nodes which have read the object store during its call. */
@@ -150,7 +182,19 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
                 .anyMatch(role -> !role.isCoveredBy(catalog.roles().get(role.id())))) {
             revocationVersion = catalog.version();
         }
+        recordTablesVersion(catalog);
         previousCatalog = catalog;
+    }
+
+    private void recordTablesVersion(Catalog catalog) {
+        if (!catalog.tables().equals(previousCatalog.tables())
+                || !previousCatalog
+                        .sources()
+                        .keySet()
+                        .containsAll(catalog.sources().keySet())) {
+            tablesVersion = catalog.version();
+        }
+        listenedVersion = catalog.version();
     }
 
     private void announceVersion(long version) {
@@ -202,6 +246,8 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
     }
 
     private void requestConfirmation() {
+        // The answer may be needed when the peers are no longer reachable.
+        checkReplication(getCatalog());
         startRead();
         if (voters.pruneFormerSets() || isStoreUnavailable()) {
             exchange.requestVersions();

@@ -159,8 +159,10 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                 }
             } else {
                 Catalog catalog = source == null ? tryRefreshCatalog() : catalogs.getCatalog();
-                var _ = socket.write(createDirectory(catalog, source == null ? 0 : source.id()));
-                sendDescription(catalog, request);
+                var _ = socket.writeAndFlush(createDirectory(catalog, source == null ? 0 : source.id()));
+                if (confirmReplication(catalog)) {
+                    sendDescription(catalog, request);
+                }
             }
         } catch (LivemirrorException e) {
             if (e.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
@@ -180,6 +182,19 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
         LOGGER.info(
                 "Closing the ingest connection from {}: this node reaches neither the object store nor a majority of the nodes to confirm its rights",
                 socket.remoteAddress());
+        var _ = socket.close();
+        return false;
+    }
+
+    /** Closes the connection if the ids in {@code catalog} can be assigned again. A client uses none without a description. */
+    private boolean confirmReplication(Catalog catalog) {
+        if (sql.waitForReplicatedTables(catalog, LOGIN_CONFIRMATION_TIMEOUT)) {
+            return true;
+        }
+        LOGGER.info(
+                "Closing the ingest connection from {}: no majority of the nodes has confirmed catalog version {}",
+                socket.remoteAddress(),
+                catalog.version());
         var _ = socket.close();
         return false;
     }
