@@ -49,14 +49,26 @@ final class DefinitionMerge {
         return descriptions;
     }
 
-    /** Returns the stored catalog with the node's changes, or null if a change of one branch depends on one of the other. */
+    /** Returns the stored catalog with the node's changes, or null if they drop data or conflict with the stored ones. */
     @Nullable
     Catalog mergeBranches() {
-        if (dependsOnChange(known, stored) || dependsOnChange(stored, known) || hasAmbiguousId()) {
+        if (dependsOnChange(known, stored) || dependsOnChange(stored, known) || hasAmbiguousId() || dropsData()) {
             return null;
         }
         Catalog merged = applyChanges();
         return isConsistent(merged) ? merged : null;
+    }
+
+    /** The running nodes may have saved rows since the fork, which an earlier DROP did not mean. */
+    private boolean dropsData() {
+        return !known.catalog.sources().keySet().containsAll(base.sources().keySet())
+                || base.tables().values().stream().anyMatch(table -> {
+                    TableDefinition current =
+                            known.catalog.tables().get(table.schema().id());
+                    return current == null
+                            || table.schema().columns().stream()
+                                    .anyMatch(column -> current.schema().findColumnIndex(column.id()) < 0);
+                });
     }
 
     private Catalog applyChanges() {

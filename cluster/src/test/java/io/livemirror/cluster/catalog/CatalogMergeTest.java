@@ -9,6 +9,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -49,13 +50,7 @@ class CatalogMergeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "alter t, alter u",
-        "drop r, table other",
-        "drop s, recover",
-        "schema late, drop_schema empty",
-        "grant r t, drop w"
-    })
+    @CsvSource({"alter t, alter u", "drop r, table other", "schema late, drop_schema empty", "grant r t, drop w"})
     void independentChangesEqualTheirSerialExecution(String knownScript, String storedScript) throws IOException {
         Catalog expected = applyScript(updateStore(storedScript), knownScript);
 
@@ -68,6 +63,10 @@ class CatalogMergeTest {
     @ParameterizedTest
     @CsvSource({
         "alter t, alter t, t",
+        "add_column t a, add_column t b, t",
+        "add_column t a, add_column t b; drop_column t, t",
+        "drop s, recover, s",
+        "drop v; drop t; table t, recover, t",
         "drop r, grant r t, r",
         "role same, role same, same",
         "table same, view same t, same",
@@ -85,6 +84,15 @@ class CatalogMergeTest {
 
         assertThatThrownBy(() -> mergeCatalog(applyScript(base, knownScript)))
                 .hasMessageContainingAll('"' + expectedName + '"', "empty data_directory");
+        assertThat(running.refresh()).isEqualTo(expected);
+    }
+
+    @Test
+    void droppedColumnIsRefusedAlthoughTheStoreHasNoChange() {
+        Catalog expected = updateStore("add_column t a");
+
+        assertThatThrownBy(() -> mergeCatalog(applyScript(expected, "drop_column t")))
+                .hasMessageContaining("empty data_directory");
         assertThat(running.refresh()).isEqualTo(expected);
     }
 
@@ -145,6 +153,8 @@ class CatalogMergeTest {
             case "table" ->
                 editor.putTable(createTable(editor.allocateId(), 1, words.length > 2 ? words[2] : "public", words[1]));
             case "alter" -> editor.putTable(createTable(findId(catalog, words[1]), 2, "public", words[1]));
+            case "add_column" -> editor.putTable(alterTable(catalog, words[1], List.of(words[2])));
+            case "drop_column" -> editor.putTable(alterTable(catalog, words[1], List.of()));
             case "view" ->
                 editor.putView(new ViewDefinition(
                         editor.allocateId(), "public", words[1], List.of(), "", List.of(findId(catalog, words[2]))));
@@ -163,6 +173,21 @@ class CatalogMergeTest {
         List<ColumnSchema> columns = List.of(new ColumnSchema(1, "id", DataType.BIGINT, false, null));
         return new TableDefinition(
                 new TableSchema(id, version, schemaName, name, columns, List.of(1), false), List.of(), 2);
+    }
+
+    /** Returns the next version of a table, with its key and the columns {@code addedNames}. */
+    private static TableDefinition alterTable(Catalog catalog, String name, List<String> addedNames) {
+        TableDefinition table = catalog.findTable("public", name);
+        TableSchema schema = table.schema();
+        List<ColumnSchema> columns = new ArrayList<>(schema.columns().subList(0, 1));
+        int nextColumnId = table.nextColumnId();
+        for (String addedName : addedNames) {
+            columns.add(new ColumnSchema(nextColumnId++, addedName, DataType.BIGINT, true, null));
+        }
+        return new TableDefinition(
+                new TableSchema(schema.id(), schema.version() + 1, "public", name, columns, List.of(1), false),
+                List.of(),
+                nextColumnId);
     }
 
     private static int findId(Catalog catalog, String name) {
