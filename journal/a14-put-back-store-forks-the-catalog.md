@@ -13,7 +13,7 @@ lost node arrives with an empty disk. The message for a fork now gives a remedy 
 
 **Rejected.** Waiting for all nodes would stop a cluster that has lost one, and operators who start nodes one by one. Merging
 the two histories is unsafe, because the stale node has already acted on its own. A node with an empty or copied disk does
-not wait, since it cannot be told from the first node of a drill.
+not wait, since it cannot be told from the first node of a drill; [H300](h300-empty-node-ends-the-wait-on-a-copy.md) narrowed that.
 
 **Test.** `NodeRegistrationTest.staleNodeOnACopyWaitsForTheNewerCatalog`.
 
@@ -36,6 +36,7 @@ So was a node with no newer catalog, if `admin recover --lost-nodes` had named i
 objects get unused ids. That is safe for a table only if it has no saved rows, so the record is written only if the nodes that arrived with their
 disks are a majority. A second record keeps another late node from repeating the merge. If the two sides changed the same or dependent definitions,
 or gave one id to two tables, or the late node's new source needs another id, it is refused with a list of its changes. The script's `--conflict` runs that remedy.
+So is a node that has dropped a table, a column or a source ([H301](h301-late-drop-discards-saved-rows.md)).
 
 **Rejected.** Reserving a range of ids at the fork needs no renumbering. But a node takes an unknown id below its catalog's next one for a
 dropped table, so it would skip that table's rows until it had loaded the merge.

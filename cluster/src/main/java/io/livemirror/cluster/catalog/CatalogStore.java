@@ -212,7 +212,8 @@ public final class CatalogStore {
                     ("data_directory has catalog version %d of cluster %s, and object_store has version %d of cluster %s,"
                                     + " which has another history. Correct object_store. If it is a copy that was put back, repeat"
                                     + " this node's last DDL on the running nodes, empty data_directory and run `livemirror admin recover`."
-                                    + " Emptying data_directory loses its logs")
+                                    + " Emptying data_directory loses its logs. If only nodes with an empty data_directory have started"
+                                    + " on the copy, instead stop and empty those, put the copy back again, and start this node first")
                             .formatted(
                                     known.version(),
                                     known.identity().incarnationId(),

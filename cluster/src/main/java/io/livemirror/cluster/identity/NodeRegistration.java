@@ -7,6 +7,7 @@ import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.ClusterIdentity;
 import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
 import io.livemirror.cluster.catalog.ForkRecords;
+import io.livemirror.cluster.catalog.Majorities;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -31,7 +32,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -204,7 +204,7 @@ public final class NodeRegistration implements AutoCloseable {
             // A copy that was put back in place keeps its name and its incarnation.
             if (!rollbackId.isEmpty()) {
                 probe.writeArrival(nodeId, arrival);
-                if (!arrival.hasRegisteredDisk() || waitForOtherNodes(catalog, arrival)) {
+                if (waitForOtherNodes(catalog, arrival)) {
                     recordFork(catalogs.refresh(), arrival);
                 }
             }
@@ -216,7 +216,7 @@ public final class NodeRegistration implements AutoCloseable {
             probe.writeArrival(nodeId, arrival);
             // A node that answers uses this very store, under another name.
             if (probe.isAnyNodeRunning(catalog.nodes().keySet(), probeTimeout)
-                    || (hasRegisteredDisk(catalog) && !waitForOtherNodes(catalog, arrival))) {
+                    || (isPutBack(arrival) && !waitForOtherNodes(catalog, arrival))) {
                 catalogs.refresh();
                 return;
             }
@@ -248,12 +248,20 @@ public final class NodeRegistration implements AutoCloseable {
     private void recordFork(Catalog catalog, StoreProbe.Arrival arrival) {
         try {
             Set<Integer> absentNodeIds = listAbsentNodeIds(catalog, arrival, true);
-            if (!absentNodeIds.isEmpty() && !formsMajority(absentNodeIds, catalog)) {
+            if (!absentNodeIds.isEmpty() && !Majorities.formsMajority(absentNodeIds, catalog)) {
                 new ForkRecords(probe.objectStore()).writeRecord(catalog, catalog);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns whether any node has started on this copy with its registered disk, which no node of a drill does. */
+    private boolean isPutBack(StoreProbe.Arrival arrival) throws IOException {
+        Catalog catalog = catalogs.refresh();
+        return arrival.hasRegisteredDisk()
+                || !listAbsentNodeIds(catalog, arrival, true)
+                        .equals(catalog.nodes().keySet());
     }
 
     private Set<Integer> listAbsentNodeIds(Catalog catalog, StoreProbe.Arrival expected, boolean requiresDisk)
@@ -323,11 +331,14 @@ public final class NodeRegistration implements AutoCloseable {
 
     /**
      * A copy that was put back may be older than other nodes' catalogs, and a new version would lock those nodes out. So
-     * this waits until the absent nodes are too few to have saved anything alone. Returns false if a node turns out to run.
+     * this waits until the absent nodes are too few to have saved anything, alone or with the nodes that have lost their disks.
+     * Returns false if a node turns out to run.
      */
     private boolean waitForOtherNodes(Catalog original, StoreProbe.Arrival arrival) throws IOException {
         for (long roundCount = 0; ; roundCount++) {
-            Set<Integer> absentNodeIds = listAbsentNodeIds(catalogs.refresh(), arrival, false);
+            Catalog listed = catalogs.refresh();
+            Set<Integer> absentNodeIds = listAbsentNodeIds(listed, arrival, false);
+            Set<Integer> unknownNodeIds = listAbsentNodeIds(listed, arrival, true);
             List<Integer> listeningNodeIds = listListeningNodeIds(absentNodeIds, original);
             // Read after the arrivals, so that it is as new as the catalog of each node that has arrived.
             Catalog catalog = catalogs.refresh();
@@ -335,7 +346,9 @@ public final class NodeRegistration implements AutoCloseable {
                     || (!arrival.rollbackId().isEmpty() && !arrival.rollbackId().equals(probe.readRollbackId()))) {
                 return false;
             }
-            if (listeningNodeIds.isEmpty() && !formsMajority(absentNodeIds, catalog)) {
+            if (listeningNodeIds.isEmpty()
+                    && catalog.nodes().equals(listed.nodes())
+                    && !Majorities.formsMajorityWithAny(unknownNodeIds, absentNodeIds, catalog)) {
                 return true;
             }
             boolean isWarningDue = roundCount % POLLS_PER_CATALOG_CHECK == 0;
@@ -371,22 +384,6 @@ public final class NodeRegistration implements AutoCloseable {
     private boolean hasAddress(NodeDefinition registered) {
         return registered.host().equals(identity.node().host())
                 && registered.peerPort() == identity.node().peerPort();
-    }
-
-    private static boolean formsMajority(Set<Integer> nodeIds, Catalog catalog) {
-        List<Integer> dataNodeIds = catalog.nodes().values().stream()
-                .filter(node -> !node.gatewayOnly())
-                .map(NodeDefinition::id)
-                .toList();
-        return Stream.concat(
-                        Stream.of(dataNodeIds),
-                        catalog.sources().values().stream()
-                                .map(source -> source.placement().logNodeIds()))
-                .anyMatch(memberIds -> isMajority(nodeIds, memberIds));
-    }
-
-    private static boolean isMajority(Set<Integer> nodeIds, List<Integer> memberIds) {
-        return 2 * memberIds.stream().filter(nodeIds::contains).count() > memberIds.size();
     }
 
     private void checkNodeIdIsFree() throws IOException {
@@ -458,7 +455,7 @@ public final class NodeRegistration implements AutoCloseable {
                 silentNodeIds.add(memberId);
             }
         }
-        return memberLists.stream().anyMatch(memberIds -> isMajority(silentNodeIds, memberIds));
+        return memberLists.stream().anyMatch(memberIds -> Majorities.isMajority(silentNodeIds, memberIds));
     }
 
     /**

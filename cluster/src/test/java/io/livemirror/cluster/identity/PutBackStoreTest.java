@@ -13,9 +13,12 @@ import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PutBackStoreTest {
     private record TestLocation(String readName, Mount findMount, boolean hasCopiedFiles) implements StoreLocation {}
 
+    private final Set<Integer> emptyNodeIds = new HashSet<>();
     private MemoryObjectStore store = new MemoryObjectStore();
     private TestLocation location = new TestLocation("original", null, false);
 
@@ -70,6 +74,28 @@ class PutBackStoreTest {
         assertThat(catalog.findRole("later")).isNotNull();
         assertThat(catalog.identity().incarnationId()).isEqualTo(catalog.clusterId());
         assertThat(new StoreProbe(store).readRollbackId()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"copy, 2", "copy, 4", "original, 2", "original, 4"})
+    void nodeWithAnEmptyDiskDoesNotEndTheWait(String storeName, int emptyNodeId) throws Exception {
+        putBackStore(storeName, true);
+        Files.deleteIfExists(directory.resolve("catalog-" + emptyNodeId));
+        emptyNodeIds.add(emptyNodeId);
+
+        FutureTask<CatalogService> staleStart = startWaitingNode(1);
+        FutureTask<CatalogService> emptyStart = startWaitingNode(emptyNodeId);
+        // Each round of either node's wait writes a request.
+        Set<String> requests = new HashSet<>();
+        while (requests.size() < 7 && !staleStart.isDone() && !emptyStart.isDone()) {
+            requests.add(new StoreProbe(store).readRequest());
+            Thread.sleep(10);
+        }
+        assertThat(List.of(staleStart, emptyStart)).noneMatch(FutureTask::isDone);
+        startNode(3);
+
+        assertThat(staleStart.get().getCatalog().findRole("later")).isNotNull();
+        assertThat(emptyStart.get().getCatalog().findRole("later")).isNotNull();
     }
 
     @ParameterizedTest
@@ -147,8 +173,12 @@ class PutBackStoreTest {
         LateArrival.mergeCatalog(store, localFile, location);
         CatalogService catalogs = NodeRegistration.openCatalog(store, localFile, nodeId, location);
         NodeDefinition node = new NodeDefinition(nodeId, "127.0.0.1", 0, 0, 0, 0, "a", false);
+        boolean hasLog = !emptyNodeIds.contains(nodeId);
         try (NodeRegistration registration = new NodeRegistration(
-                catalogs, store, new NodeIdentity(node, "disk", true, location), StoreProbe.POLL_INTERVAL)) {
+                catalogs,
+                store,
+                new NodeIdentity(node, hasLog ? "disk" : "new", hasLog, location),
+                StoreProbe.POLL_INTERVAL)) {
             registration.claimNodeId();
         }
         return catalogs;
