@@ -26,5 +26,9 @@ Independent tests of release 0.3.0 listed these without a script. The table has 
 | Ingest logins do not wait for the lease on rights | Reproduced and [fixed](ingest-on-an-isolated-node.md) |
 | `DEFAULT coalesce(null, 3)` is ignored | Intended and documented for a new table, so a log may rely on it. `ADD COLUMN` refuses it (`DefinitionTest`). |
 | The position after a `FETCH` portal with a row limit | Reproduced and [fixed](partly-read-fetch.md) |
+| A cursor or a single statement reads NULL for a dropped column | [Fixed](c1-snapshot-loses-its-definitions.md) in the scan that all of them use; `RandomHeldSnapshotTest` includes cursors |
+| `RENAME TO` ends an `ingest` that uses the former name | A refusal that names the table, and loses nothing |
+| The last transaction before a sequence gap is saved but not visible | No wrong answer: the missing transaction can have the same timestamp, so the watermark stays before it |
+| Listings of over 1,000 keys | Complete, by reading: `S3Bucket` uses the SDK's paginator |
 | Multipart uploads with lost responses | No loss: each request is repeated, and a lost completion fails the put (`S3BucketTest`) |
 | A view on an enum after an upgrade from 0.2.0 | No wrong answer: it answers as PostgreSQL does, or fails with `42883` until it is replaced with a cast (`tools/repro/operator/upgraded_view_of_an_enum.py`) |
