@@ -171,8 +171,7 @@ final class QueryRunner {
                 catalog = state.transaction.getNewestCatalog();
             }
         }
-        CatalogLookup lookup =
-                new CatalogLookup(catalog, state.getSearchPath(), state.service.statistics::getStatistics);
+        CatalogLookup lookup = createLookup(catalog);
         PlannedQuery query = state.service.planner.planQuery(
                 text,
                 select,
@@ -188,6 +187,10 @@ final class QueryRunner {
                     conflict);
         }
         return new Plan(query, catalog, committed);
+    }
+
+    CatalogLookup createLookup(Catalog catalog) {
+        return new CatalogLookup(catalog, state.getSearchPath(), state.service.statistics::getStatistics);
     }
 
     private boolean loadNewerCatalog(Catalog catalog) {

@@ -8,6 +8,7 @@ import io.livemirror.core.type.EnumType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.ddl.DefinitionCompiler;
+import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.relation.Constants;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.ast.DefinitionStatement;
@@ -180,8 +181,10 @@ final class StatementExecutor {
             case Fetch move -> "MOVE " + transferRows(openPortal(getCursor(move)), move.rowCount(), _ -> {});
             case Prepare prepare -> {
                 String text = Objects.requireNonNull(portal.statement.parsed()).text();
+                CatalogLookup lookup = queries.createLookup(state.transaction.getQueryCatalog());
                 List<DataType> types = prepare.parameterTypes().stream()
-                        .map(ConstantBinder::resolveType)
+                        .map(name -> ConstantBinder.resolveType(name, lookup::findSourceType)
+                                .removeModifiers())
                         .toList();
                 state.objects.putStatement(
                         prepare.name(), describeStatement(new ParsedStatement(prepare.select(), text), types));
@@ -269,10 +272,11 @@ final class StatementExecutor {
                                     execute.arguments().size()));
         }
         StatementContext context = new StatementContext(state, state.transaction.getQueryCatalog(), List.of());
+        CatalogLookup lookup = queries.createLookup(state.transaction.getQueryCatalog());
         List<Literal> values = new ArrayList<>();
         for (int index = 0; index < types.size(); index++) {
             values.add(Constants.evaluateExpression(
-                    ConstantBinder.bindConstant(execute.arguments().get(index), types.get(index)), context));
+                    ConstantBinder.bindConstant(execute.arguments().get(index), types.get(index), lookup), context));
         }
         return values;
     }

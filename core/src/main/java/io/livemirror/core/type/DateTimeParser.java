@@ -32,23 +32,25 @@ final class DateTimeParser {
 
     private final TypeKind kind;
     private final String text;
+    private final ZoneId sessionZone;
     private final List<String> dateNumbers = new ArrayList<>();
     private int namedMonth;
     private long timeMicros = UNSET;
-    private @Nullable ZoneId zone;
+    private @Nullable NamedZone zone;
     private String meridiem = "";
     private boolean isBeforeChrist;
     private boolean hasWeekday;
 
-    private DateTimeParser(TypeKind kind, String text) {
+    private DateTimeParser(TypeKind kind, String text, ZoneId sessionZone) {
         this.kind = kind;
         this.text = text;
+        this.sessionZone = sessionZone;
     }
 
     static long parse(TypeKind kind, String text, ZoneId sessionZone) {
         long value =
                 kind == TypeKind.TIME ? IsoTimestampParser.NOT_ISO : IsoTimestampParser.parse(kind, text, sessionZone);
-        return value != IsoTimestampParser.NOT_ISO ? value : new DateTimeParser(kind, text).parseValue(sessionZone);
+        return value != IsoTimestampParser.NOT_ISO ? value : new DateTimeParser(kind, text, sessionZone).parseValue();
     }
 
     /** Returns {@code text} in lower case, without the punctuation that only separates the fields of a date or an interval. */
@@ -57,7 +59,7 @@ final class DateTimeParser {
                 .toLowerCase(Locale.ROOT);
     }
 
-    private long parseValue(ZoneId sessionZone) {
+    private long parseValue() {
         String lowerText = normalizeText(text);
         if (lowerText.length() > MAX_TEXT_LENGTH) {
             throw createInvalidSyntax();
@@ -90,7 +92,7 @@ final class DateTimeParser {
             return DateTimes.checkDate(days);
         }
         long local = DateTimes.toTimestamp(days, Math.max(timeMicros, 0));
-        return kind == TypeKind.TIMESTAMP ? local : TimeZones.toUtc(local, zone == null ? sessionZone : zone);
+        return kind == TypeKind.TIMESTAMP ? local : (zone == null ? NamedZone.of(sessionZone) : zone).toUtc(local);
     }
 
     private void readToken(Matcher token) {
@@ -118,7 +120,7 @@ final class DateTimeParser {
         } else if (token.group("offset") != null) {
             readOffset(token);
         } else if (token.group("zone") != null) {
-            setZone(TimeZones.resolveZone(token.group("zone")));
+            setZone(NamedZone.of(TimeZones.resolveZone(token.group("zone"))));
         } else {
             readWord(token.group("word"));
         }
@@ -159,7 +161,7 @@ final class DateTimeParser {
         }
 
         long seconds = hour * 3600 + minute * 60 + second;
-        setZone(TimeZones.createOffset(token.group("sign").equals("-") ? -seconds : seconds));
+        setZone(NamedZone.of(TimeZones.createOffset(token.group("sign").equals("-") ? -seconds : seconds)));
     }
 
     private void readWord(String word) {
@@ -182,7 +184,7 @@ final class DateTimeParser {
                 if (Arrays.stream(DayOfWeek.values()).anyMatch(day -> matchesName(word, day.name()))) {
                     hasWeekday = true;
                 } else if (TimeZones.isZoneName(word)) {
-                    setZone(TimeZones.resolveAbbreviationOrZone(word));
+                    setZone(NamedZone.resolveName(word, sessionZone));
                 } else {
                     throw createInvalidSyntax();
                 }
@@ -194,7 +196,7 @@ final class DateTimeParser {
         return word.equalsIgnoreCase(name) || word.equalsIgnoreCase(name.substring(0, 3));
     }
 
-    private void setZone(ZoneId newZone) {
+    private void setZone(NamedZone newZone) {
         if (zone != null) {
             throw createInvalidSyntax();
         }

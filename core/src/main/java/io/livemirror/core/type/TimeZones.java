@@ -65,8 +65,8 @@ public final class TimeZones {
         return createOffset(matcher.group(1).equals("-") ? seconds : -seconds);
     }
 
-    /** Resolves a zone in a value or in AT TIME ZONE, where an abbreviation such as CET is a fixed offset. */
-    public static ZoneId resolveAbbreviationOrZone(String name) {
+    /** Resolves a {@link NamedZone} that no region defines. An abbreviation such as CET is then a fixed offset. */
+    static ZoneId resolveAbbreviationOrZone(String name) {
         ZoneOffset abbreviation = ABBREVIATIONS.get(name.toLowerCase(Locale.ROOT));
         return abbreviation != null ? abbreviation : resolveZone(name);
     }

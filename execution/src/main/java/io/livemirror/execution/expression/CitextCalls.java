@@ -48,14 +48,20 @@ final class CitextCalls {
         List<List<ParameterType>> candidates = new ArrayList<>(overloads);
         FunctionRegistry.getOverloads(name)
                 .forEach(overload -> candidates.add(overload.signature().parameters()));
-        if (OverloadResolver.selectCandidate(name, CallResolver.getTypes(arguments), candidates) >= overloads.size()) {
+        int overloadIndex = OverloadResolver.selectCandidate(name, CallResolver.getTypes(arguments), candidates);
+        if (overloadIndex >= overloads.size()) {
             return null;
         }
         List<Expression> operands = new ArrayList<>();
         for (Expression argument : arguments) {
             boolean isIndex = name.equals("split_part") && operands.size() == 2;
+            // An untyped parameter gets the overload's type, which its other uses then have.
+            DataType declaredType =
+                    overloads.get(overloadIndex).get(operands.size()).resolveType(DataType.UNKNOWN);
+            boolean isUntypedParameter =
+                    argument instanceof Expression.Parameter && argument.type().kind() == TypeKind.UNKNOWN;
             operands.add(Coercions.coerceImplicitly(
-                    argument,
+                    isUntypedParameter ? Coercions.coerceImplicitly(argument, declaredType) : argument,
                     isIndex
                             ? DataType.INTEGER
                             : DataType.TEXT.withCollation(argument.type().findCollation())));

@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
+import io.livemirror.core.type.NamedZone;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression.Cast;
 import io.livemirror.execution.expression.Expression.Parameter;
@@ -204,8 +205,9 @@ public final class Coercions {
             return Literals.parseText(type, LABEL_MAPPER.get().apply(type, text), ZoneOffset.UTC);
         }
         Literal value = Literals.parseText(type, text, ZoneOffset.UTC);
-        boolean usesSessionZone =
-                kind == TypeKind.TIMESTAMPTZ && !value.equals(Literals.parseText(type, text, ZoneOffset.ofHours(-1)));
+        boolean usesSessionZone = kind == TypeKind.TIMESTAMPTZ
+                && (NamedZone.hasSessionDependentWord(text)
+                        || !value.equals(Literals.parseText(type, text, ZoneOffset.ofHours(-1))));
         return usesSessionZone ? literal : value;
     }
 

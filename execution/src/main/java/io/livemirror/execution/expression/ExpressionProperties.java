@@ -1,5 +1,6 @@
 package io.livemirror.execution.expression;
 
+import io.livemirror.core.type.NamedZone;
 import io.livemirror.core.type.OpaqueType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression.ArrayComparison;
@@ -92,10 +93,18 @@ public final class ExpressionProperties {
         return switch (call.name()) {
             case "date_bin", "isfinite", "greatest", "least", "array", "array_element" -> true;
             case "to_timestamp" -> argumentCount == 1;
-            case "timezone" -> argumentCount == 2;
-            case "date_trunc", "date_add", "date_subtract" -> argumentCount == 3;
+            case "timezone" ->
+                argumentCount == 2 && isFixedZone(call.arguments().getFirst());
+            case "date_trunc", "date_add", "date_subtract" ->
+                argumentCount == 3 && isFixedZone(call.arguments().getLast());
             default -> call.name().equals("-") && call.type().kind() == TypeKind.INTERVAL;
         };
+    }
+
+    private static boolean isFixedZone(Expression zone) {
+        return zone.type().kind() == TypeKind.INTERVAL
+                || (zone instanceof Literal literal
+                        && !(Literals.toObject(literal) instanceof String name && NamedZone.dependsOnSession(name)));
     }
 
     private static boolean hasTimeZone(Expression node) {

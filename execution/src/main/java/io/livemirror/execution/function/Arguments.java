@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Interval;
 import io.livemirror.core.type.JsonValue;
+import io.livemirror.core.type.NamedZone;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.ShapedArray;
 import io.livemirror.core.type.TextFormat;
@@ -89,6 +90,10 @@ public final class Arguments {
 
     EvaluationContext getContext() {
         return context;
+    }
+
+    NamedZone getNamedZone(int index) {
+        return NamedZone.resolveName(getString(index), getZone());
     }
 
     ZoneId getZone() {

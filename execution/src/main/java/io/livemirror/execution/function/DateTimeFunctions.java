@@ -6,6 +6,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.DateTimes;
 import io.livemirror.core.type.Interval;
 import io.livemirror.core.type.IntervalParser;
+import io.livemirror.core.type.NamedZone;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TimeUnit;
 import io.livemirror.core.type.TimeZones;
@@ -42,7 +43,7 @@ final class DateTimeFunctions {
                 row -> truncateTimestamp(
                         row.getLong(1),
                         resolveUnit(row.getString(0)),
-                        TimeZones.resolveAbbreviationOrZone(row.getString(2))));
+                        row.getNamedZone(2).zone()));
         registry.addFunction(
                 "date_trunc(text, interval) interval",
                 row -> truncateInterval(row.getInterval(1), resolveUnit(row.getString(0))));
@@ -86,7 +87,7 @@ final class DateTimeFunctions {
             String local = TextFormat.formatObject(DataType.TIMESTAMP, makeTimestamp(row), ZoneOffset.UTC);
             return row.getString(6).matches("[+-][\\d:]+")
                     ? TextFormat.parseLong(DataType.TIMESTAMPTZ, local + " " + row.getString(6), ZoneOffset.UTC)
-                    : TimeZones.toUtc(makeTimestamp(row), TimeZones.resolveAbbreviationOrZone(row.getString(6)));
+                    : row.getNamedZone(6).toUtc(makeTimestamp(row));
         });
         List<String> parameters = List.of("int4", "int4", "int4", "int4", "int4", "int4", "float8");
         for (int count = 0; count <= parameters.size(); count++) {
@@ -219,7 +220,8 @@ final class DateTimeFunctions {
 
     private static Kernel createTimeZoneKernel(Call call, EvaluationContext context) {
         boolean toUtc = call.type().kind() == TypeKind.TIMESTAMPTZ;
-        LastValueCache<Object, ZoneId> zones = new LastValueCache<>(DateTimeFunctions::resolveZone);
+        LastValueCache<Object, NamedZone> zones =
+                new LastValueCache<>(zone -> resolveZone(zone, context.getTimeZone()));
         Object constantZone = RowKernels.findConstant(call, 0);
         if (constantZone != null) {
             return (arguments, rowCount) -> RowKernels.mapLongs(
@@ -229,24 +231,25 @@ final class DateTimeFunctions {
                 .createKernel(call, context);
     }
 
-    private static long convertZone(long value, LastValueCache<Object, ZoneId> zones, Object zoneName, boolean toUtc) {
+    private static long convertZone(
+            long value, LastValueCache<Object, NamedZone> zones, Object zoneName, boolean toUtc) {
         if (DateTimes.isInfinite(value)) {
             return value;
         }
-        ZoneId zone = zones.computeValue(zoneName);
-        return toUtc ? TimeZones.toUtc(value, zone) : DateTimes.checkTimestamp(TimeZones.toLocal(value, zone));
+        NamedZone zone = zones.computeValue(zoneName);
+        return toUtc ? zone.toUtc(value) : DateTimes.checkTimestamp(zone.toLocal(value));
     }
 
-    private static ZoneId resolveZone(Object zone) {
+    private static NamedZone resolveZone(Object zone, ZoneId sessionZone) {
         if (!(zone instanceof Interval offset)) {
-            return TimeZones.resolveAbbreviationOrZone((String) zone);
+            return NamedZone.resolveName((String) zone, sessionZone);
         }
         if (offset.months() != 0 || offset.days() != 0) {
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "interval time zone \"" + offset + "\" must be finite and must not include months or days");
         }
-        return TimeZones.createOffset(offset.micros() / DateTimes.MICROS_PER_SECOND);
+        return NamedZone.of(TimeZones.createOffset(offset.micros() / DateTimes.MICROS_PER_SECOND));
     }
 
     /** Subtracts field by field, and borrows days from the month of the earlier timestamp. */

@@ -73,7 +73,7 @@ final class DateTimeOperators {
     }
 
     private static long shiftInZone(Arguments row, boolean subtracts) {
-        ZoneId zone = row.getCount() > 2 ? TimeZones.resolveAbbreviationOrZone(row.getString(2)) : row.getZone();
+        ZoneId zone = row.getCount() > 2 ? row.getNamedZone(2).zone() : row.getZone();
         return shiftValue(TypeKind.TIMESTAMPTZ, row.getLong(0), row.getInterval(1), subtracts, zone);
     }
 

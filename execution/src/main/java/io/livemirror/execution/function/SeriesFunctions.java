@@ -4,7 +4,6 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.Interval;
 import io.livemirror.core.type.Numeric;
-import io.livemirror.core.type.TimeZones;
 import java.time.ZoneId;
 import java.util.Collections;
 import java.util.Iterator;
@@ -29,7 +28,7 @@ final class SeriesFunctions {
         }
         registry.addSetReturningFunction(
                 "generate_series(timestamptz, timestamptz, interval, text) timestamptz",
-                row -> generateTimestamps(row, TimeZones.resolveAbbreviationOrZone(row.getString(3))));
+                row -> generateTimestamps(row, row.getNamedZone(3).zone()));
     }
 
     private static Iterator<?> generateIntegers(Arguments row) {

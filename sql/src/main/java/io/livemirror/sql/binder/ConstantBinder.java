@@ -73,7 +73,12 @@ public final class ConstantBinder {
 
     /** Binds a column default or an argument of EXECUTE, and converts it to {@code type} as an assignment does. */
     public static Expression bindConstant(ExpressionNode node, DataType type) {
-        BindingContext context = new BindingContext(NO_RELATIONS, List.of());
+        return bindConstant(node, type, NO_RELATIONS);
+    }
+
+    /** A cast in {@code node} can name the source types of {@code lookup}. */
+    public static Expression bindConstant(ExpressionNode node, DataType type, RelationLookup lookup) {
+        BindingContext context = new BindingContext(lookup, List.of());
         Expression value = new ExpressionBinder(context, Scope.EMPTY, Clause.CONSTANT).bindExpression(node);
         if (!context.parameters.isEmpty()) {
             throw BindingErrors.createError(

@@ -241,11 +241,17 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
         return between.symmetric() ? new Expression.Or(List.of(range, createRangeTest(operand, upper, lower))) : range;
     }
 
-    private static Expression createRangeTest(
-            List<Expression> operand, List<Expression> minimum, List<Expression> maximum) {
+    private Expression createRangeTest(List<Expression> operand, List<Expression> minimum, List<Expression> maximum) {
         return new Expression.And(List.of(
-                RowComparisons.compareRows(ComparisonOperator.GREATER_OR_EQUAL, operand, minimum),
-                RowComparisons.compareRows(ComparisonOperator.LESS_OR_EQUAL, operand, maximum)));
+                compareWithBound(ComparisonOperator.GREATER_OR_EQUAL, operand, minimum),
+                compareWithBound(ComparisonOperator.LESS_OR_EQUAL, operand, maximum)));
+    }
+
+    private Expression compareWithBound(ComparisonOperator operator, List<Expression> operand, List<Expression> bound) {
+        Expression comparison = RowComparisons.compareRows(
+                operator, context.parameters.applyTypes(operand), context.parameters.applyTypes(bound));
+        context.parameters.inferFromOperands(comparison);
+        return comparison;
     }
 
     private Expression bindInList(InList inList) {

@@ -13,6 +13,7 @@ import java.util.List;
 /** The types of a statement's parameters. As in PostgreSQL, the first use that needs a type decides it. */
 final class ParameterTypes {
     private final List<DataType> types;
+    private boolean hasUntypedUse;
 
     ParameterTypes(List<DataType> declaredTypes) {
         types = new ArrayList<>(declaredTypes);
@@ -22,6 +23,7 @@ final class ParameterTypes {
         while (types.size() <= index) {
             types.add(DataType.UNKNOWN);
         }
+        hasUntypedUse |= types.get(index).kind() == TypeKind.UNKNOWN;
         return new Expression.Parameter(index, types.get(index));
     }
 
@@ -29,8 +31,26 @@ final class ParameterTypes {
     void inferFromOperands(Expression expression) {
         if (!types.isEmpty()) {
             inferType(expression);
-            Expressions.getChildren(expression).forEach(this::inferType);
+            Expressions.getChildren(expression).forEach(this::inferFromOperand);
         }
+    }
+
+    /** A function that is defined by other calls has its operands inside those. */
+    private void inferFromOperand(Expression operand) {
+        inferType(operand);
+        if (hasUntypedUse && (operand instanceof Expression.Call || operand instanceof Expression.Cast)) {
+            Expressions.getChildren(operand).forEach(this::inferFromOperand);
+        }
+    }
+
+    /** Returns {@code operands} for another use, with the types that their parameters have been given since. */
+    List<Expression> applyTypes(List<Expression> operands) {
+        return operands.stream()
+                .map(operand -> operand instanceof Expression.Parameter parameter
+                                && parameter.type().kind() == TypeKind.UNKNOWN
+                        ? bindParameter(parameter.index())
+                        : operand)
+                .toList();
     }
 
     /** Returns the final types, given every expression of the statement. */
