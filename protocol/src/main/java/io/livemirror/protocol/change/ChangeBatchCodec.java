@@ -5,8 +5,6 @@ import static io.livemirror.protocol.change.BatchInput.createMalformed;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.ColumnVector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +38,8 @@ public final class ChangeBatchCodec {
     private static final int MAX_COLUMN_COUNT = 1600;
     /** The columns that a {@link TableSequence} decodes at a time, besides those of one more table. */
     private static final int MAX_SEQUENCE_COLUMN_COUNT = 2048;
+    /** What it allocates at a time for added and widened columns, which a batch's declared size does not count. */
+    private static final int MAX_SEQUENCE_ADDED_BYTES = 512 << 10;
 
     private static final int ENDS_INSIDE_TRANSACTION = 1;
     private static final int HAS_HEARTBEAT = 2;
@@ -91,7 +91,7 @@ public final class ChangeBatchCodec {
         if (arrays != null) {
             arrays.releaseAll();
         }
-        return new TableReader(new BatchInput(encoded, arrays), schemas, validates, MAX_SEQUENCE_COLUMN_COUNT);
+        return new TableReader(new BatchInput(encoded, arrays), schemas, validates, true);
     }
 
     static void writeHeader(BatchHeader header, int decodedBytes, boolean omitsKeyColumns, BatchOutput output) {
@@ -143,13 +143,13 @@ public final class ChangeBatchCodec {
     }
 
     private static ChangeBatch readBatch(BatchInput input, SchemaResolver schemas, boolean validates) {
-        return new TableReader(input, schemas, validates, Integer.MAX_VALUE).readTables();
+        return new TableReader(input, schemas, validates, false).readTables();
     }
 
     private static final class TableReader implements TableSequence {
         private final BatchInput input;
         private final SchemaResolver schemas;
-        private final int maxColumnCount;
+        private final boolean isBounded;
         private final long formatVersion;
         private final BatchHeader header;
         private final boolean requiresCurrentVersion;
@@ -157,11 +157,12 @@ public final class ChangeBatchCodec {
         private final @Nullable IntHashSet tableIds;
 
         private int remainingCount;
+        private SentTable.@Nullable Splitter unfinishedTable;
 
-        TableReader(BatchInput input, SchemaResolver schemas, boolean validates, int maxColumnCount) {
+        TableReader(BatchInput input, SchemaResolver schemas, boolean validates, boolean isBounded) {
             this.input = input;
             this.schemas = schemas;
-            this.maxColumnCount = maxColumnCount;
+            this.isBounded = isBounded;
             formatVersion = input.readUnsigned();
             boolean isVersion1 = readPrefix(input, formatVersion) < 0;
             if (isVersion1 && validates) {
@@ -176,26 +177,27 @@ public final class ChangeBatchCodec {
         @Override
         public ChangeBatch readTables() {
             List<TableChanges> tables = new ArrayList<>();
-            for (int columnCount = 0; remainingCount > 0 && columnCount < maxColumnCount; remainingCount--) {
-                TableChanges table = readTable(
-                        input,
-                        header.getTransactionCount(),
-                        schemas,
-                        tableIds != null,
-                        formatVersion,
-                        requiresCurrentVersion);
-                if (table != null) {
-                    if (tableIds != null && !tableIds.add(table.schema().id())) {
-                        throw createMalformed("table \"%s\" appears twice"
-                                .formatted(table.schema().formatName()));
-                    }
-                    tables.add(table);
-                    columnCount += table.schema().columns().size();
+            int columnCount = 0;
+            int addedBytes = 0;
+            while (hasMoreTables()
+                    && columnCount < MAX_SEQUENCE_COLUMN_COUNT
+                    && addedBytes < MAX_SEQUENCE_ADDED_BYTES) {
+                SentTable.Splitter table = unfinishedTable == null ? openNextTable() : unfinishedTable;
+                if (table == null) {
+                    continue;
+                }
+                SentTable part = table.readPart(isBounded ? MAX_SEQUENCE_ADDED_BYTES - addedBytes : Long.MAX_VALUE);
+                tables.add(
+                        part.mapChanges(table.schema, tableIds != null, formatVersion == OMITTED_KEYS_FORMAT_VERSION));
+                unfinishedTable = table.hasMoreChanges() ? table : null;
+                if (isBounded) {
+                    columnCount += table.schema.columns().size();
+                    addedBytes += part.operations().length * table.addedBytesPerChange;
                 }
             }
             // The next call can be on another thread.
             input.stopReusingArrays();
-            if (remainingCount == 0) {
+            if (!hasMoreTables()) {
                 input.checkEnd();
             }
             return new ChangeBatch(header, tables);
@@ -203,11 +205,27 @@ public final class ChangeBatchCodec {
 
         @Override
         public boolean hasMoreTables() {
-            return remainingCount > 0;
+            return remainingCount > 0 || unfinishedTable != null;
+        }
+
+        /** Returns null for a table that has been dropped. */
+        private SentTable.@Nullable Splitter openNextTable() {
+            remainingCount--;
+            SentTable.Splitter table = readTable(
+                    input,
+                    header.getTransactionCount(),
+                    schemas,
+                    tableIds != null,
+                    formatVersion,
+                    requiresCurrentVersion);
+            if (table != null && tableIds != null && !tableIds.add(table.schema.id())) {
+                throw createMalformed("table \"%s\" appears twice".formatted(table.schema.formatName()));
+            }
+            return table;
         }
     }
 
-    private static @Nullable TableChanges readTable(
+    private static SentTable.@Nullable Splitter readTable(
             BatchInput input,
             int transactionCount,
             SchemaResolver schemas,
@@ -235,27 +253,11 @@ public final class ChangeBatchCodec {
                     new WrittenTable(tableId, version, columnIds, roundedTypes, requiresCurrentVersion));
         }
         TableSchema schema = schemas.findSchema(tableId, version);
-        if (schema == null) {
-            return null;
-        }
-        ColumnMapper mapper =
-                new ColumnMapper(schema, version, operations, validates, formatVersion == OMITTED_KEYS_FORMAT_VERSION);
-        ColumnVector[] rows = new ColumnVector[schema.columns().size()];
-        boolean[] @Nullable [] omitted = null;
-        for (int columnIndex = 0; columnIndex < rows.length; columnIndex++) {
-            SentColumn column = mapper.mapRowColumn(sentRows, columnIndex, rowCount);
-            rows[columnIndex] = column.vector();
-            if (column.omitted() != null) {
-                omitted = omitted == null ? new boolean[rows.length][] : omitted;
-                omitted[columnIndex] = column.omitted();
-            }
-        }
-        ColumnVector[] keys = mapper.mapKeyColumns(sentKeys, keyCount);
-        if (omitted != null) {
-            mapper.fillOmittedKeys(rows, omitted, keys);
-        }
-        return new TableChanges(
-                schema, operations, transactionIndexes, new Batch(rows, rowCount), new Batch(keys, keyCount), omitted);
+        return schema == null
+                ? null
+                : new SentTable.Splitter(
+                        new SentTable(version, operations, transactionIndexes, sentRows, rowCount, sentKeys, keyCount),
+                        schema);
     }
 
     private static Map<Integer, DataType> readRoundedTypes(BatchInput input, List<SentColumn> columns) {

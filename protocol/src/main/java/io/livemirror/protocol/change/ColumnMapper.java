@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class ColumnMapper {
     /** Replay parses such a key to compare it, which takes up to 50 times its size. PostgreSQL's indexes accept far less. */
     private static final int MAX_PARSED_KEY_BYTES = 1 << 20;
+    /** A value or its start and length, and its two flags. */
+    private static final int VALUE_BYTES = Long.BYTES + 2;
 
     private final TableSchema schema;
     private final int sentVersion;
@@ -45,6 +47,19 @@ final class ColumnMapper {
         this.sentVersion = sentVersion;
         this.operations = operations;
         this.validates = validates;
+    }
+
+    /** Returns about how much memory the mapping of one row adds to {@code sentColumns}. */
+    static int estimateAddedRowBytes(List<SentColumn> sentColumns, TableSchema schema) {
+        int byteCount = 0;
+        for (int columnIndex = 0; columnIndex < schema.columns().size(); columnIndex++) {
+            ColumnSchema column = schema.columns().get(columnIndex);
+            SentColumn sent = findColumn(sentColumns, column.id(), columnIndex);
+            if (sent == null || !sent.type().equals(column.type().getStoredType())) {
+                byteCount += VALUE_BYTES + Math.abs(column.type().scale());
+            }
+        }
+        return byteCount;
     }
 
     SentColumn mapRowColumn(List<SentColumn> sentColumns, int columnIndex, int rowCount) {

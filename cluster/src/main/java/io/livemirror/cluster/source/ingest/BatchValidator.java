@@ -52,7 +52,11 @@ final class BatchValidator implements SchemaResolver {
 
     private void countChanges(ChangeBatch batch, int[] changeCounts) {
         for (TableChanges table : batch.tables()) {
-            changedTableIds.addInt(table.schema().id());
+            if (changedTableIds.isEmpty()
+                    || changedTableIds.getInt(changedTableIds.size() - 1)
+                            != table.schema().id()) {
+                changedTableIds.addInt(table.schema().id());
+            }
             rowCount += table.rows().rowCount();
             for (int transactionIndex : table.transactionIndexes()) {
                 changeCounts[transactionIndex]++;
