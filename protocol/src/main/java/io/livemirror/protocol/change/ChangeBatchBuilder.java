@@ -26,11 +26,14 @@ public class ChangeBatchBuilder {
     private static final int TARGET_BATCH_BYTES = 512 << 10;
     /** Above this decoded size, a batch ends inside the current transaction. */
     private static final int SPLIT_BATCH_BYTES = 2 * TARGET_BATCH_BYTES;
+    /** Above this total size, the tables' buffers are not kept for the next batch. */
+    private static final int MAX_RETAINED_BUFFER_BYTES = 4 * SPLIT_BATCH_BYTES;
 
     private final BatchConsumer consumer;
-    private final BatchOutput output = new BatchOutput();
     private final Int2ObjectHashMap<TableBuffer> tablesById = new Int2ObjectHashMap<>();
     private final List<TableBuffer> changedTables = new ArrayList<>();
+    private BatchOutput output = new BatchOutput();
+    private long bufferBytes;
     private long[] commitTimestamps = new long[64];
     private int transactionCount;
     private long firstSequence;
@@ -230,7 +233,7 @@ public class ChangeBatchBuilder {
             if (table != null && !table.isEmpty()) {
                 flush();
             }
-            table = new TableBuffer(schema);
+            table = new TableBuffer(schema, byteCount -> bufferBytes += byteCount);
             tablesById.put(schema.id(), table);
         }
         return table;
@@ -289,7 +292,13 @@ public class ChangeBatchBuilder {
         }
         decodedBytes = 0;
         hasUnflushedRecords = false;
-        consumer.acceptBatch(header, output.finish());
+        byte[] encodedBatch = output.finish();
+        if (bufferBytes > MAX_RETAINED_BUFFER_BYTES) {
+            tablesById.clear();
+            output = new BatchOutput();
+            bufferBytes = 0;
+        }
+        consumer.acceptBatch(header, encodedBatch);
     }
 
     private void checkInTransaction(boolean expected, String recordName) {

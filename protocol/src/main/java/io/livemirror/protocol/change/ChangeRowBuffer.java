@@ -4,6 +4,7 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.PhysicalType;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 final class ChangeRowBuffer {
     private static final int INITIAL_ROW_CAPACITY = 16;
 
+    private final LongConsumer growthListener;
     private final ColumnSchema[] columns;
     /** For each of {@link #columns}, its index in a {@link ChangeRow}. */
     private final int[] columnIndexes;
@@ -27,7 +29,8 @@ final class ChangeRowBuffer {
     private long[] columnStates = new long[INITIAL_ROW_CAPACITY];
     private int rowCount;
 
-    ChangeRowBuffer(TableSchema schema, int[] columnIndexes) {
+    ChangeRowBuffer(TableSchema schema, int[] columnIndexes, LongConsumer growthListener) {
+        this.growthListener = growthListener;
         this.columnIndexes = columnIndexes;
         columns = Arrays.stream(columnIndexes).mapToObj(schema.columns()::get).toArray(ColumnSchema[]::new);
         bytesPositions = IntStream.range(0, columns.length)
@@ -37,6 +40,7 @@ final class ChangeRowBuffer {
         dataLengthByPosition = new int[columns.length];
         values = new long[INITIAL_ROW_CAPACITY * columns.length];
         states = new byte[values.length];
+        growthListener.accept(computeArrayBytes());
     }
 
     /** Appends the columns of {@code row}, and returns the bytes that they take when decoded. */
@@ -77,7 +81,12 @@ final class ChangeRowBuffer {
         Arrays.fill(dataLengthByPosition, 0);
     }
 
+    private long computeArrayBytes() {
+        return Long.BYTES * (values.length + 2L * columnValues.length) + states.length;
+    }
+
     private void growArrays() {
+        growthListener.accept(computeArrayBytes());
         values = Arrays.copyOf(values, 2 * values.length);
         states = Arrays.copyOf(states, values.length);
         columnValues = new long[2 * rowCount];
@@ -90,6 +99,7 @@ final class ChangeRowBuffer {
         byte[] data = dataByPosition[position];
         if (dataLength + length > data.length) {
             data = Arrays.copyOf(data, Math.max(dataLength + length, 2 * data.length));
+            growthListener.accept((long) data.length - dataByPosition[position].length);
             dataByPosition[position] = data;
         }
         System.arraycopy(row.arrays[columnIndex], row.starts[columnIndex], data, dataLength, length);

@@ -7,10 +7,17 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.ValueOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Collects and encodes the changes of one batch to one table. A change that is refused leaves it unchanged. */
 final class TableBuffer {
+    /** The heap of a new buffer, besides the row arrays of its {@link ChangeRowBuffer}s. */
+    private static final int FIXED_BYTES = 1 << 10;
+
+    private static final int COLUMN_BYTES = 80;
+
+    private final LongConsumer growthListener;
     private final TableSchema schema;
     private final int[] keyColumnIndexes;
     /** For each column, the bits of the states that an insert or an update cannot send as they are. */
@@ -30,7 +37,9 @@ final class TableBuffer {
     private int changeCount;
     private boolean omitsKeyColumns;
 
-    TableBuffer(TableSchema schema) {
+    /** {@code growthListener} receives each increase of the buffer's heap bytes. */
+    TableBuffer(TableSchema schema, LongConsumer growthListener) {
+        this.growthListener = growthListener;
         this.schema = schema;
         keyColumnIndexes = schema.findKeyColumnIndexes();
         ambiguousKeyIndexes = Arrays.stream(keyColumnIndexes)
@@ -38,8 +47,9 @@ final class TableBuffer {
                         ValueOrder.getPrimaryKeyType(schema.columns().get(index).type())))
                 .toArray();
         int columnCount = schema.columns().size();
-        rows = new ChangeRowBuffer(schema, IntStream.range(0, columnCount).toArray());
-        keys = new ChangeRowBuffer(schema, keyColumnIndexes);
+        rows = new ChangeRowBuffer(schema, IntStream.range(0, columnCount).toArray(), growthListener);
+        keys = new ChangeRowBuffer(schema, keyColumnIndexes, growthListener);
+        growthListener.accept(FIXED_BYTES + (long) COLUMN_BYTES * columnCount);
         insertStateMasks = new byte[columnCount];
         updateStateMasks = new byte[columnCount];
         defaults = new ChangeRow(schema);
@@ -54,6 +64,7 @@ final class TableBuffer {
                 defaults.setNull(columnIndex);
             } else {
                 defaults.setStoredText(columnIndex, column.defaultText());
+                growthListener.accept(column.defaultText().length());
             }
         }
     }
@@ -106,6 +117,7 @@ final class TableBuffer {
 
     int appendOperation(byte operation, int transactionIndex) {
         if (changeCount == operations.length) {
+            growthListener.accept(2L * Long.BYTES * changeCount);
             operations = Arrays.copyOf(operations, 2 * changeCount);
             transactionIndexes = Arrays.copyOf(transactionIndexes, 2 * changeCount);
         }

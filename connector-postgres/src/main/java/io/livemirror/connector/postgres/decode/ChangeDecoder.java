@@ -18,11 +18,13 @@ public final class ChangeDecoder {
     public static final String INCOMPLETE_ROW_MESSAGE =
             "a row entered the row filter without its large values, or the loaded part of its table; set REPLICA IDENTITY FULL";
 
+    private static final int MAX_RETAINED_MESSAGE_BYTES = 2 << 10;
+
     private final RowConverter converter;
     private final TextTuple oldTuple;
     private final TextTuple newTuple;
-    private final ChangeRow key;
-    private final ChangeRow row;
+    private ChangeRow key;
+    private ChangeRow row;
     private final RowConverter generatedConverter;
     private final TextTuple generatedTuple;
     private final int memberColumnIndex;
@@ -62,6 +64,7 @@ public final class ChangeDecoder {
             throw createIncompleteRowError();
         }
         addChange(type, hasOldTuple, body, batch);
+        releaseLargeMessage();
     }
 
     public static LivemirrorException createIncompleteRowError() {
@@ -89,6 +92,7 @@ public final class ChangeDecoder {
         boolean isIncomplete =
                 includedType != 'D' && (wasIncomplete || (includedType == 'I' && newTuple.hasUnchangedValue()));
         addChange(includedType, TextTuple.readChange(type, body, oldTuple, newTuple), body, batch);
+        releaseLargeMessage();
         if (wasIncomplete && isIncomplete && keys.getFirst().equals(keys.getLast())) {
             return false;
         }
@@ -105,6 +109,15 @@ public final class ChangeDecoder {
     public List<List<String>> readKeys(byte type, ByteBuffer body) {
         boolean hasOldTuple = TextTuple.readChange(type, body.duplicate(), oldTuple, newTuple);
         return List.of(readKey(hasOldTuple ? oldTuple : newTuple), readKey(type == 'D' ? oldTuple : newTuple));
+    }
+
+    /** Each table has a decoder, whose tuples and rows would keep its last message on the heap. */
+    private void releaseLargeMessage() {
+        if (Math.max(oldTuple.data.length, newTuple.data.length) > MAX_RETAINED_MESSAGE_BYTES) {
+            oldTuple.data = newTuple.data = generatedTuple.data = new byte[0];
+            key = new ChangeRow(converter.getSchema());
+            row = new ChangeRow(converter.getSchema());
+        }
     }
 
     private List<String> readKey(TextTuple tuple) {
