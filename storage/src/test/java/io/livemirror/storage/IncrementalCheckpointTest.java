@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IncrementalCheckpointTest extends ReplicaPairTest {
     private static final int TABLE_COUNT = 200;
@@ -101,6 +103,30 @@ class IncrementalCheckpointTest extends ReplicaPairTest {
             }
             assertRestoredTables();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void delayedHorizonBoundsTheChainAndKeepsItsHistory(int tableCount) {
+        int delayCount = 4;
+        IntStream.rangeClosed(2, tableCount)
+                .forEach(id -> source.defineTable(TestSchemas.createSchema(id, DataType.BIGINT)));
+        // With many tables, a base takes several checkpoints.
+        pair.commitChanges(() -> IntStream.rangeClosed(2, tableCount)
+                .forEach(id -> source.insertRow(id, ReplicaPair.createRow(0, "new"))));
+        List<Long> timestamps = new ArrayList<>(List.of(pair.insertKeys(IntStream.range(0, 2000))));
+        for (int round = 0; round < 150; round++) {
+            timestamps.add(pair.updateKeys(IntStream.of(0, 1 + round, 1000 + round)));
+            List<Long> readableTimestamps =
+                    timestamps.subList(Math.max(0, timestamps.size() - delayCount), timestamps.size());
+            pair.replicas.forEach(replica -> replica.getStore().advanceHorizon(readableTimestamps.getFirst()));
+            pair.commitCheckpoint();
+            pair.follower.restartStore();
+            pair.finishWork(Duration.ofSeconds(10));
+            readableTimestamps.forEach(pair::assertSnapshot);
+        }
+        assertThat(pair.objectStore.listKeys(".deletions")).hasSizeBetween(1, 90);
+        assertThat(pair.objectStore.listKeys(".listing")).hasSizeBetween(1, 90);
     }
 
     @Test

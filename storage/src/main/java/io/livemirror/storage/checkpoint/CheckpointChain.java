@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Writes the listings and deletion objects of an uploader's consecutive checkpoints. Each checkpoint appends an
  * <em>increment</em>, the changes since the previous one. Once those have outgrown the last <em>base</em>, a copy of the
  * whole state, checkpoints also append the parts of a new base, each about as large as its increment. When the base is
- * complete, the objects from before its first part leave the chain. A chain is unusable after a failure.
+ * complete, the objects from before its first part leave the chain, except deletion objects with history above the
+ * horizon of that part. A chain is unusable after a failure.
  */
 final class CheckpointChain {
     private static final int MAX_INCREMENT_COUNT = 64;
@@ -37,7 +38,7 @@ final class CheckpointChain {
     /** As large as the bitmap of one file, so that a small source writes its base at once. */
     private final long minPartBytes;
 
-    private final List<ObjectName> deletionNames = new ArrayList<>();
+    private final List<DeletionObject> deletionObjects = new ArrayList<>();
     private final List<ObjectName> listingNames = new ArrayList<>();
     /** For each dropped table that a listing has, the number of the first object after its drop. */
     private final Map<Integer, Long> dropNumbersByTableId = new HashMap<>();
@@ -47,20 +48,26 @@ final class CheckpointChain {
     /** The objects have every deletion up to it. Empty before the first checkpoint, which is a whole base. */
     private OptionalLong watermark = OptionalLong.empty();
 
-    private long lastChangeTimestamp;
+    /** The last change in the checkpoint that completed the last base. */
+    private long baseChangeTimestamp;
+
     private long baseBytes;
     private long incrementBytes;
     private int incrementCount;
     private @Nullable IncompleteBase incompleteBase;
 
+    private record DeletionObject(ObjectName name, long lastChangeTimestamp) {}
+
     /** The base has the tables before {@code tableId}, and that table's rows before {@code rowId}. */
     private static final class IncompleteBase {
         final long firstObjectNumber;
+        final long firstHorizon;
         int tableId = Integer.MIN_VALUE;
         long rowId;
         long byteCount;
 
-        IncompleteBase(long firstObjectNumber) {
+        IncompleteBase(long firstObjectNumber, long firstHorizon) {
+            this.firstHorizon = firstHorizon;
             this.firstObjectNumber = firstObjectNumber;
         }
     }
@@ -72,7 +79,7 @@ final class CheckpointChain {
     }
 
     List<ObjectName> getDeletionNames() {
-        return deletionNames;
+        return deletionObjects.stream().map(DeletionObject::name).toList();
     }
 
     List<ObjectName> getListingNames() {
@@ -90,10 +97,10 @@ final class CheckpointChain {
             List<TableSchema> emptyTables,
             long horizon,
             long newWatermark,
-            long newLastChangeTimestamp)
+            long lastChangeTimestamp)
             throws IOException {
         if (incompleteBase == null && needsNewBase(horizon)) {
-            incompleteBase = new IncompleteBase(term.getNextNumber());
+            incompleteBase = new IncompleteBase(term.getNextNumber(), horizon);
             incrementBytes = 0;
             incrementCount = 0;
         }
@@ -119,16 +126,17 @@ final class CheckpointChain {
             if (incompleteBase != null) {
                 long partBytes = Math.max(byteCount + minPartBytes, baseBytes / MAX_BASE_PART_COUNT);
                 continueBase(incompleteBase, watermark.isEmpty() ? Long.MAX_VALUE : partBytes, writer, entries);
+                baseChangeTimestamp = lastChangeTimestamp;
             }
             if (writer.finishObject()) {
-                deletionNames.add(objects.uploadObject(output, term, ObjectName.Kind.DELETIONS));
+                deletionObjects.add(new DeletionObject(
+                        objects.uploadObject(output, term, ObjectName.Kind.DELETIONS), lastChangeTimestamp));
             }
         }
         for (Listing listing : Listing.splitEntries(entries)) {
             listingNames.add(objects.uploadJson(listing, listing.chooseFormatVersion(), term, ObjectName.Kind.LISTING));
         }
         watermark = OptionalLong.of(newWatermark);
-        lastChangeTimestamp = newLastChangeTimestamp;
     }
 
     private void addTable(ListedTable table, Map<Integer, ListedTable> previousTables, List<Listing.Entry> entries) {
@@ -141,11 +149,11 @@ final class CheckpointChain {
         }
     }
 
-    /** A base has the rows that are deleted at the horizon, so it replaces only objects without a later timestamp. */
+    /** A base has the rows that are deleted at the horizon, so it starts once it can replace all objects of the last one. */
     private boolean needsNewBase(long horizon) {
         return watermark.isEmpty()
                 || ((incrementBytes > baseBytes || incrementCount >= MAX_INCREMENT_COUNT)
-                        && horizon >= lastChangeTimestamp);
+                        && horizon >= baseChangeTimestamp);
     }
 
     private void continueBase(
@@ -181,7 +189,8 @@ final class CheckpointChain {
         }
         baseBytes = base.byteCount;
         incompleteBase = null;
-        deletionNames.removeIf(name -> name.number() < base.firstObjectNumber);
+        deletionObjects.removeIf(object ->
+                object.name.number() < base.firstObjectNumber && object.lastChangeTimestamp <= base.firstHorizon);
         listingNames.removeIf(name -> name.number() < base.firstObjectNumber);
         dropNumbersByTableId.values().removeIf(number -> number <= base.firstObjectNumber);
     }
