@@ -116,6 +116,36 @@ class ManyTablesMemoryTest extends ReplicaPairTest {
     }
 
     @Test
+    void buffersSeveralRowsOfEachOfManyTablesWithoutAFlush() {
+        int endTableId = 202;
+        IntStream.range(2, endTableId).forEach(id -> source.defineTable(TestSchemas.createSchema(id, DataType.BIGINT)));
+        for (int key : new int[] {1, 2, 3}) {
+            pair.commitChanges(() ->
+                    IntStream.range(2, endTableId).forEach(id -> source.insertRow(id, createRow(key, "created"))));
+            assertThat(pair.uploader.getStore().isOverloaded()).isFalse();
+            pair.finishWork(Duration.ofSeconds(1));
+        }
+        assertThat(pair.objectStore.listKeys("")).isEmpty();
+    }
+
+    @Test
+    void bitmapGrowsUnderPinsAndAfterTheAdoptionOfItsFirstRows() {
+        pair.insertKeys(IntStream.range(0, 30));
+        pair.finishWork(Duration.ZERO);
+        assertThat(pair.uploader.startCheckpoint()).isTrue();
+        List<SnapshotPin> pins = new ArrayList<>();
+        for (int round = 0; round < 100; round++) {
+            long timestamp = pair.updateKeys(IntStream.of(round % 7));
+            pair.replicas.forEach(replica -> pins.add(pair.pinSnapshot(replica, timestamp)));
+            pair.finishWork(Duration.ofMillis(300));
+        }
+        assertThat(pair.follower.getStatistics(TABLE_ID).fileCount()).isEqualTo(1);
+        assertThat(pair.follower.getStatistics(TABLE_ID).liveRowCount()).isEqualTo(30);
+        pins.forEach(pair::assertSnapshot);
+        pins.forEach(SnapshotPin::close);
+    }
+
+    @Test
     void pausesAStoreWithoutBuffersOnceOthersHaveOverrunTheBudget() throws Exception {
         List<TableSchema> schemas =
                 IntStream.range(2, 42).mapToObj(this::defineWideTable).toList();

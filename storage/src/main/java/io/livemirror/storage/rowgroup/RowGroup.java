@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * replay thread changes an installed row group. Once it has been replaced it is frozen, and stays readable for the pins
  * that were taken before, all of whose deletions it already has.
  *
- * <p>A write buffer's bitmap has the bits of its future rows set; readers cut it at their snapshot's last row.
+ * <p>A write buffer's bitmap has the bits of its future rows set; readers cut it at their snapshot's last row. It
+ * has one word until {@link #reserveRows} needs more.
  */
 public final class RowGroup {
     private static final AtomicLong NEXT_ID = new AtomicLong(1);
@@ -25,11 +26,11 @@ public final class RowGroup {
     private final long id = NEXT_ID.getAndIncrement();
     private final long firstRowId;
     private final RowIdMap rowIds;
-    private final long[] liveBits;
     private final DeletionChain chain;
     private final @Nullable RangeObject object;
     private final int firstRowIndex;
     private final boolean isCreatedForFile;
+    private volatile long[] liveBits;
     private volatile long endRowId;
     private volatile int endRowIndex;
     private volatile RowData data;
@@ -56,7 +57,8 @@ public final class RowGroup {
         isCreatedForFile = data instanceof FileData;
         firstRowIndex = rowIds.countRowsBefore(firstRowId);
         endRowIndex = rowIds.countRowsBefore(endRowId);
-        deletedCount = endRowIndex - firstRowIndex - Bitmaps.countSetBits(liveBits);
+        deletedCount =
+                Math.min(endRowIndex, liveBits.length * Long.SIZE) - firstRowIndex - Bitmaps.countSetBits(liveBits);
     }
 
     public static RowGroup createForBuffer(WriteBuffer buffer, long firstRowId, int capacity) {
@@ -65,7 +67,7 @@ public final class RowGroup {
                 firstRowId + capacity,
                 buffer,
                 RowIdMap.createConsecutive(firstRowId, capacity),
-                Bitmaps.createFull(capacity),
+                Bitmaps.createFull(buffer.getRowCount() == 0 ? Math.min(capacity, Long.SIZE) : capacity),
                 null);
     }
 
@@ -149,6 +151,19 @@ public final class RowGroup {
         }
     }
 
+    /**
+     * Extends a write buffer's bitmap to the rows below {@code nextRowId}. A reader that still has the previous array finds in it
+     * every deletion of its snapshot.
+     */
+    public void reserveRows(long nextRowId) {
+        long[] words = liveBits;
+        if (countRowsBefore(nextRowId) > words.length * Long.SIZE) {
+            long[] extended = Bitmaps.createFull(endRowIndex);
+            System.arraycopy(words, 0, extended, 0, words.length);
+            liveBits = extended;
+        }
+    }
+
     public boolean isLive(int rowIndex) {
         return Bitmaps.isSet(liveBits, rowIndex);
     }
@@ -178,7 +193,8 @@ public final class RowGroup {
 
     /** Deletes a live row from every readable snapshot. */
     public void clearRow(int rowIndex) {
-        liveBits[rowIndex >>> 6] &= ~(1L << rowIndex);
+        long[] words = liveBits;
+        words[rowIndex >>> 6] &= ~(1L << rowIndex);
         deletedCount++;
     }
 

@@ -26,6 +26,8 @@ public final class WriteBuffer extends RowData implements RowReader {
     private static final int HEAP_ACCOUNTING_STEP_BYTES = 1 << 12;
     /** The buffer's own objects, and its row group with the bitmap of a full buffer. */
     private static final int FIXED_HEAP_BYTES = 5 << 10;
+    /** The same while the rows are compact, and their bitmap is one word. */
+    private static final int COMPACT_FIXED_HEAP_BYTES = 2 << 10;
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final long MAX_BYTES = 16 << 20;
@@ -137,7 +139,7 @@ public final class WriteBuffer extends RowData implements RowReader {
     /** Counts what has been allocated, which for few rows in many columns is hundreds of times their values. */
     private void accountHeap() {
         CompactRows rows = compactRows;
-        long allocatedBytes = FIXED_HEAP_BYTES + (rows == null ? 0 : rows.getHeapBytes());
+        long allocatedBytes = rows == null ? FIXED_HEAP_BYTES : COMPACT_FIXED_HEAP_BYTES + rows.getHeapBytes();
         for (AppendableColumn column : columns) {
             allocatedBytes += column.getHeapBytes();
         }

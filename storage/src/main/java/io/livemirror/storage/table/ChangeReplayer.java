@@ -259,6 +259,9 @@ final class ChangeReplayer {
                     capacity = activeGroup.getEndRowId() - sliceFirstRowId;
                 }
             }
+            if (activeGroup != null) {
+                activeGroup.reserveRows(sliceFirstRowId + rowCount);
+            }
             probes.advanceSlice(rowCount, keyCount);
             return endIndex;
         }
