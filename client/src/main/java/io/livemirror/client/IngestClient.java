@@ -80,7 +80,9 @@ public final class IngestClient implements AutoCloseable {
     public TableSchema getTable(String name) {
         return listTables().stream()
                 .filter(table -> table.formatName().equals(name))
-                .findFirst()
+                .reduce((_, _) -> {
+                    throw TableSchema.createAmbiguousNameError(name);
+                })
                 .orElseThrow(() -> new LivemirrorException(
                         SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(name)));
     }

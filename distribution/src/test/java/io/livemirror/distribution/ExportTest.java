@@ -137,6 +137,27 @@ class ExportTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @ParameterizedTest
+    @CsvSource({"tokyo_analyst, Asia/Tokyo", "default_analyst,"})
+    void commandsUseTheTimeZoneOfTheRole(String role, String zone) throws Exception {
+        cluster.execute("CREATE ROLE %s LOGIN".formatted(role));
+        if (zone != null) {
+            cluster.execute("ALTER ROLE %s SET timezone = '%s'".formatted(role, zone));
+        }
+        String expectedZone = zone == null ? "UTC" : zone;
+        String port = "" + cluster.getNode(1).sqlPort();
+        String query = "SELECT current_setting('TimeZone')";
+        Path file = directory.resolve("zone.csv");
+        ProcessBuilder sql = Commands.prepareLivemirror("sql", "--port", port, "--user", role, "-c", query);
+        ProcessBuilder export =
+                Commands.prepareLivemirror("export", "--port", port, "--user", role, "--query", query, file.toString());
+        sql.environment().put("TZ", "America/New_York");
+        export.environment().put("TZ", "America/New_York");
+        assertThat(Commands.run(sql, "").requireSuccess()).contains(expectedZone);
+        Commands.run(export, "").requireSuccess();
+        assertThat(file).content().contains(expectedZone);
+    }
+
     private static CommandResult export(String option, String value, Path file) throws Exception {
         return Commands.runLivemirror(
                 "export", "--port", "" + cluster.getNode(1).sqlPort(), option, value, file.toString());

@@ -28,6 +28,7 @@ public final class ChangeLogReader {
     private final ChangeBatchBuilder writer;
     private final Supplier<Description> tableSupplier;
     private final Map<String, RowParser> tables = new HashMap<>();
+    private final Set<String> ambiguousTableNames = new HashSet<>();
     private final PlainRecordParser plainParser = new PlainRecordParser(this::findTable);
     private List<TableSchema> schemas = List.of();
     private long beginLineNumber;
@@ -212,11 +213,15 @@ public final class ChangeLogReader {
         }
         schemas = description.tables();
         tables.clear();
+        ambiguousTableNames.clear();
         for (TableSchema schema : schemas) {
             RowParser table =
                     new RowParser(schema, description.formerColumnIds().getOrDefault(schema.id(), Map.of()));
-            tables.put(schema.formatName(), table);
-            tables.put(schema.schemaName() + "." + schema.name(), table);
+            for (String name : List.of(schema.formatName(), schema.schemaName() + "." + schema.name())) {
+                if (!tables.computeIfAbsent(name, _ -> table).equals(table)) {
+                    ambiguousTableNames.add(name);
+                }
+            }
         }
         return true;
     }
@@ -233,6 +238,10 @@ public final class ChangeLogReader {
         }
         if (table == null) {
             throw new LivemirrorException(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(name));
+        }
+        if (!ambiguousTableNames.isEmpty()
+                && ambiguousTableNames.contains(tables.containsKey(name) ? name : name.toLowerCase(Locale.ROOT))) {
+            throw TableSchema.createAmbiguousNameError(name);
         }
         return table;
     }

@@ -134,7 +134,8 @@ final class DefinitionMerge {
                 table.shardKeyColumnIds(),
                 table.nextColumnId(),
                 table.formerColumnIds(),
-                table.referenceSourceName());
+                table.referenceSourceName(),
+                table.unroundedDefaults());
     }
 
     private ViewDefinition mapView(ViewDefinition view) {

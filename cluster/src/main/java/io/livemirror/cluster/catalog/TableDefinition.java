@@ -1,6 +1,12 @@
 package io.livemirror.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,16 +18,28 @@ import org.jspecify.annotations.Nullable;
  * @param nextColumnId the id of the next column that is added
  * @param formerColumnIds the column that had each name before a rename or a drop, for shards that have not migrated yet
  * @param referenceSourceName the only source that queries read, if every source has a copy of the table
+ * @param unroundedDefaults by column id, the declared defaults that the column's first type may have rounded
  */
 public record TableDefinition(
         TableSchema schema,
         List<Integer> shardKeyColumnIds,
         int nextColumnId,
         Map<String, Integer> formerColumnIds,
-        @Nullable String referenceSourceName) {
+        @Nullable String referenceSourceName,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, String> unroundedDefaults) {
     public TableDefinition {
         shardKeyColumnIds = List.copyOf(shardKeyColumnIds);
         formerColumnIds = Map.copyOf(formerColumnIds);
+        unroundedDefaults = unroundedDefaults == null ? Map.of() : Map.copyOf(unroundedDefaults);
+    }
+
+    public TableDefinition(
+            TableSchema schema,
+            List<Integer> shardKeyColumnIds,
+            int nextColumnId,
+            Map<String, Integer> formerColumnIds,
+            @Nullable String referenceSourceName) {
+        this(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName, Map.of());
     }
 
     public TableDefinition(TableSchema schema, List<Integer> shardKeyColumnIds, int nextColumnId) {
@@ -29,6 +47,30 @@ public record TableDefinition(
     }
 
     public TableDefinition withReferenceSource(@Nullable String sourceName) {
-        return new TableDefinition(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, sourceName);
+        return new TableDefinition(
+                schema, shardKeyColumnIds, nextColumnId, formerColumnIds, sourceName, unroundedDefaults);
+    }
+
+    /** Returns the schema for senders. Its defaults are those of new rows; those of {@link #schema} are for stored rows. */
+    public TableSchema createSenderSchema() {
+        return new TableSchema(
+                schema.id(),
+                schema.version(),
+                schema.schemaName(),
+                schema.name(),
+                schema.columns().stream().map(this::applyUnroundedDefault).toList(),
+                schema.keyColumnIds(),
+                schema.comparesKeysByValue());
+    }
+
+    private ColumnSchema applyUnroundedDefault(ColumnSchema column) {
+        String unroundedText = unroundedDefaults.get(column.id());
+        DataType type = column.type();
+        if (unroundedText == null || type.kind().isInteger() || type.kind() == TypeKind.REAL) {
+            return column;
+        }
+        String defaultText = TextFormat.formatObject(
+                type, TextFormat.parseObject(type, unroundedText, ZoneOffset.UTC), ZoneOffset.UTC);
+        return new ColumnSchema(column.id(), column.name(), type, column.nullable(), defaultText, column.formerScale());
     }
 }

@@ -1,6 +1,8 @@
 package io.livemirror.core.schema;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.ValueOrder;
 import java.util.List;
 
@@ -77,6 +79,14 @@ public record TableSchema(
     /** Returns the index in {@link #columns} of each key column, in key order. */
     public int[] findKeyColumnIndexes() {
         return keyColumnIds.stream().mapToInt(id -> findColumnIndex(id)).toArray();
+    }
+
+    /** Returns the error for a {@code name} that several tables have, because a dot can be part of a name or a separator. */
+    public static LivemirrorException createAmbiguousNameError(String name) {
+        return new LivemirrorException(
+                SqlState.AMBIGUOUS_ALIAS,
+                "table name \"%s\" is ambiguous; rename the table or schema whose own name contains a dot"
+                        .formatted(name));
     }
 
     /** Returns the name as users write it: qualified unless the table is in the default schema. */

@@ -30,6 +30,7 @@ public final class TableEditor {
     private final @Nullable TableSchema previousSchema;
     private final List<ColumnSchema> columns = new ArrayList<>();
     private final Map<String, Integer> formerColumnIds = new HashMap<>();
+    private final Map<Integer, String> unroundedDefaults = new HashMap<>();
     private int tableId;
     private String schemaName;
     private String name;
@@ -64,6 +65,7 @@ public final class TableEditor {
         editor.keyColumnIds = schema.keyColumnIds();
         editor.shardKeyColumnIds = table.shardKeyColumnIds();
         editor.formerColumnIds.putAll(table.formerColumnIds());
+        editor.unroundedDefaults.putAll(table.unroundedDefaults());
         editor.referenceSourceName = table.referenceSourceName();
         editor.nextColumnId = table.nextColumnId();
         return editor;
@@ -107,6 +109,10 @@ public final class TableEditor {
                 nextColumnId++, column.name(), column.type(), column.nullable(), column.defaultText()));
     }
 
+    void setUnroundedDefault(String columnName, String text) {
+        unroundedDefaults.put(getColumn(columnName).id(), text);
+    }
+
     public void dropColumn(String columnName) {
         ColumnSchema column = getColumn(columnName);
         if (keyColumnIds.contains(column.id())) {
@@ -116,6 +122,7 @@ public final class TableEditor {
             shardKeyColumnIds = List.of();
         }
         columns.remove(column);
+        unroundedDefaults.remove(column.id());
         formerColumnIds.put(columnName, column.id());
     }
 
@@ -201,6 +208,7 @@ public final class TableEditor {
     public void redefineType(String columnName, DataType type) {
         ColumnSchema column = getColumn(columnName);
         columns.set(columns.indexOf(column), new ColumnSchema(column.id(), columnName, type, column.nullable(), null));
+        unroundedDefaults.remove(column.id());
     }
 
     public void setShardKey(List<String> columnNames) {
@@ -217,7 +225,8 @@ public final class TableEditor {
         if (previousSchema != null && !schema.equals(previousSchema)) {
             schema = buildSchema(previousSchema.version() + 1);
         }
-        return new TableDefinition(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName);
+        return new TableDefinition(
+                schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName, unroundedDefaults);
     }
 
     private boolean changesKeyEncoding(ColumnSchema column, DataType type) {

@@ -66,6 +66,9 @@ final class TableStatements {
             }
             TableEditor table =
                     TableEditor.createTable(editor.allocateId(), schemaName, name, columns, create.primaryKey());
+            for (int index = 0; index < columns.size(); index++) {
+                recordUnroundedDefault(create.columns().get(index), columns.get(index), table, catalog);
+            }
             table.setShardKey(create.shardKey());
             editor.putTable(table.build());
             Exclusions.resumeTable(editor, table.build().schema());
@@ -100,7 +103,11 @@ final class TableStatements {
             when add.ifNotExists() && table.hasColumn(add.column().name()) ->
                 CatalogObjects.reportDuplicate(
                         SqlState.DUPLICATE_COLUMN, "column", add.column().name(), true, notices);
-            case AddColumn add -> table.addColumn(resolveColumn(add.column(), false));
+            case AddColumn add -> {
+                ColumnSchema column = resolveColumn(add.column(), false);
+                table.addColumn(column);
+                recordUnroundedDefault(add.column(), column, table, editor.getCatalog());
+            }
             case DropColumn drop
             when drop.ifExists() && !table.hasColumn(drop.columnName()) ->
                 CatalogObjects.reportMissing(SqlState.UNDEFINED_COLUMN, "column", drop.columnName(), true, notices);
@@ -138,6 +145,31 @@ final class TableStatements {
         String defaultText =
                 defaultValue == null ? null : evaluateDefault(column.name(), defaultValue, type, isNewTable);
         return new ColumnSchema(0, column.name(), type, !column.notNull(), defaultText);
+    }
+
+    /** PostgreSQL casts the default expression to the current type, so a widened column's default regains its digits. */
+    private void recordUnroundedDefault(
+            ColumnDefinition definition, ColumnSchema column, TableEditor table, Catalog catalog) {
+        ExpressionNode node = definition.defaultValue();
+        if (node == null || column.defaultText() == null || !catalog.features().hasLevel2()) {
+            return;
+        }
+        // A string is read as the column's type, without its modifiers unless it is an interval.
+        boolean isString = node instanceof ExpressionNode.Constant constant
+                && constant.kind() == ExpressionNode.ConstantKind.STRING;
+        DataType widestType = switch (column.type().kind()) {
+            case SMALLINT, INTEGER, BIGINT -> DataType.NUMERIC;
+            case REAL -> isString ? null : DataType.DOUBLE;
+            case INTERVAL -> isString ? null : DataType.INTERVAL;
+            case NUMERIC, TIME, TIMESTAMP, TIMESTAMPTZ -> column.type().removeModifiers();
+            default -> null;
+        };
+        String text = widestType == null ? null : evaluateDefault(column.name(), node, widestType, false);
+        if (text != null
+                && !TableEditor.isDefaultTooLong(text)
+                && (!text.equals(column.defaultText()) || DataType.DOUBLE.equals(widestType))) {
+            table.setUnroundedDefault(column.name(), text);
+        }
     }
 
     /**

@@ -7,7 +7,6 @@ import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.distribution.fixture.TestPostgres;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -16,23 +15,37 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the values that a session gives to parameters and to time zone abbreviations with PostgreSQL's. */
 class SessionInputTest {
-    @AutoClose private static TestPostgres server;
-    @AutoClose private static TestCluster cluster;
+    @AutoClose
+    private static TestPostgres server;
+
+    @AutoClose
+    private static TestCluster cluster;
+
     private static String barrier;
 
     @BeforeAll
     static void mirrorTables() throws Exception {
         server = new TestPostgres();
         cluster = new TestCluster(1, "1g");
-        try (Connection postgres = server.connect(); Connection livemirror = cluster.connect(1)) {
+        try (Connection postgres = server.connect();
+                Connection livemirror = cluster.connect(1)) {
             barrier = SampleTables.createTables(server, postgres, livemirror);
         }
     }
 
     @ParameterizedTest
     @CsvSource({
-        "Asia/Kolkata, IST", "Europe/Dublin, ist", "Asia/Shanghai, CST", "Asia/Manila, PST", "America/Sao_Paulo, -03",
-        "Europe/Berlin, +01", "Europe/Simferopol, MSK", "Europe/Minsk, MSK", "Asia/Seoul, KST", "Asia/Seoul, ART", "Asia/Seoul, SGT"
+        "Asia/Kolkata, IST",
+        "Europe/Dublin, ist",
+        "Asia/Shanghai, CST",
+        "Asia/Manila, PST",
+        "America/Sao_Paulo, -03",
+        "Europe/Berlin, +01",
+        "Europe/Simferopol, MSK",
+        "Europe/Minsk, MSK",
+        "Asia/Seoul, KST",
+        "Asia/Seoul, ART",
+        "Asia/Seoul, SGT"
     })
     void abbreviationHasTheMeaningOfTheSessionZone(String zone, String abbreviation) throws Exception {
         String sql = """
@@ -69,7 +82,8 @@ class SessionInputTest {
     }
 
     private static void assertSameRows(String preparation, String sql, String zone) throws Exception {
-        try (Connection postgres = server.connect(); Connection livemirror = cluster.connect(1)) {
+        try (Connection postgres = server.connect();
+                Connection livemirror = cluster.connect(1)) {
             Sql.execute(livemirror, barrier);
             Sql.execute(postgres, preparation);
             Sql.execute(livemirror, preparation);

@@ -48,6 +48,7 @@ final class ExportCommand implements Callable<Integer> {
         Properties properties = new Properties();
         properties.setProperty("ApplicationName", "livemirror export");
         try (Connection connection = server.connect(properties)) {
+            SqlServerOptions.applyRoleTimeZone(connection);
             Exporter exporter = new Exporter(connection, file, !keepsExactText);
             if (selection.tableName != null) {
                 exporter.exportTable(selection.tableName);

@@ -45,6 +45,7 @@ final class SqlCommand implements Callable<Integer> {
         properties.setProperty("preferQueryMode", "simple");
         properties.setProperty("ApplicationName", "livemirror sql");
         try (Connection connection = server.connect(properties)) {
+            SqlServerOptions.applyRoleTimeZone(connection);
             for (String command : commands) {
                 executeStatements(connection, command);
             }

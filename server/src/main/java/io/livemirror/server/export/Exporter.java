@@ -57,7 +57,7 @@ public final class Exporter {
         this.escapesFormulas = escapesFormulas;
         connection.setAutoCommit(false);
         try (Statement statement = connection.createStatement()) {
-            statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TimeZone = 'UTC'");
+            statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
         }
     }
 

@@ -33,7 +33,7 @@ final class DescriptionPages {
         Map<Integer, Map<String, Integer>> formerColumnIds = new HashMap<>();
         for (long byteCount = 0; byteCount < pageBytes && tables.hasNext(); ) {
             TableDefinition table = tables.next();
-            schemas.add(table.schema());
+            schemas.add(table.createSenderSchema());
             formerColumnIds.put(table.schema().id(), table.formerColumnIds());
             for (ColumnSchema column : table.schema().columns()) {
                 byteCount += COLUMN_BYTES
