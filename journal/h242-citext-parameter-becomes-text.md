@@ -7,6 +7,6 @@
 **Cause.** A `citext` overload is expanded to text functions, which gave the parameter their type. The second binding then selected the text overload.
 The second comparison of `BETWEEN` did not see the type that the first had inferred.
 
-**Fix.** The parameter gets the overload's type before the expansion, and inference looks inside it. `BETWEEN` infers after each comparison.
+**Fix.** The parameter gets the overload's type before the expansion. Each comparison of `BETWEEN` uses the types inferred so far.
 
 **Test.** `SessionInputTest.parameterHasPostgresType`. **Cost.** Describe reports `citext` for such a parameter, as PostgreSQL does.

@@ -73,6 +73,21 @@ class SessionInputTest {
             "" | regexp_match(c_citext, $1), translate(c_citext, $2, $3) | 'b', 'b', 'x'
             "" | $1 BETWEEN c_date AND $2 | '2027-01-07', '2027-01-08'
             "" | $1 BETWEEN SYMMETRIC c_int4 AND $2 | '9', '10'
+            "" | c_numeric BETWEEN $1 AND 9, id / $1 | '4'
+            "" | (c_numeric, id) > ($1, 0), id / $1 | '4'
+            "" | CASE c_numeric WHEN $1 THEN 1 END, id / $1 | '4'
+            "" | $1 IN (SELECT 1.5), id / $1 | '4'
+            "" | lag(1.5, 1, $1) OVER (ORDER BY id), id / $1 | '4'
+            "" | (SELECT sum(n) FROM (SELECT $1 UNION ALL SELECT 1.5) t (n)), id / $1 | '4'
+            "" | (SELECT sum(n) FROM (VALUES ($1), (1.5)) t (n)), id / $1 | '4'
+            "" | (SELECT count(*) FROM generate_series($1, 4.5)), id / $1 | '4'
+            "" | sum(id / $1) FILTER (WHERE 9.5 > $1) OVER () | '4'
+            "" | count(*) OVER (PARTITION BY c_numeric > $1), id / $1 | '4'
+            "" | (SELECT count(*) OVER (PARTITION BY 1.5 > $1)), id / $1 | '4'
+            "" | (SELECT sum(n) FROM (SELECT $1 HAVING count(*) > 0 UNION ALL SELECT 1.5) t (n)) | '4'
+            "" | $1 IN (c_numeric, 2.5), nullif(id, $2), coalesce($3, c_date), ARRAY[id, $4], pg_typeof($1), pg_typeof($2), pg_typeof($3), pg_typeof($4) | '4', '4', '2027-01-06', '4'
+            "" | c_ints[$1], c_jsonb[$2], id = ANY ($3), extract(year FROM c_date + $4::int), pg_typeof($1), pg_typeof($2), pg_typeof($3) | '1', 'a', '{4}', '0'
+            "" | (SELECT count(*) OVER (ORDER BY id::int8 RANGE $1 PRECEDING)), pg_typeof($1) | '4'
             """)
     void parameterHasPostgresType(String types, String outputs, String arguments) throws Exception {
         assertSameRows(

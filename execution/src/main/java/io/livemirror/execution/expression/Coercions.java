@@ -14,11 +14,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's rules for when one type converts to another, and for the common type of several. */
 public final class Coercions {
+    private static final ScopedValue<Consumer<Parameter>> PARAMETER_LISTENER = ScopedValue.newInstance();
     private static final ScopedValue<BiFunction<DataType, String, String>> LABEL_MAPPER = ScopedValue.newInstance();
 
     /** Each converts implicitly to the later ones, and by assignment to the earlier ones. */
@@ -183,13 +185,20 @@ public final class Coercions {
         return ScopedValue.where(LABEL_MAPPER, mapper).call(action::get);
     }
 
+    /** Runs {@code action}, and passes each untyped parameter that a coercion gives a type to {@code listener}. */
+    public static <T> T runWithParameterListener(Consumer<Parameter> listener, Supplier<T> action) {
+        return ScopedValue.where(PARAMETER_LISTENER, listener).call(action::get);
+    }
+
     /** Parses an untyped literal now, unless its value depends on the session. */
     private static Expression assignType(Expression expression, DataType type) {
         if (!(expression instanceof Literal constant && constant.isNull())) {
             type.refuseIfOpaque("a literal or parameter");
         }
         if (expression instanceof Parameter parameter) {
-            return new Parameter(parameter.index(), type.removeCollation());
+            Parameter typed = new Parameter(parameter.index(), type.removeCollation());
+            PARAMETER_LISTENER.orElse(_ -> {}).accept(typed);
+            return typed;
         }
         if (!(expression instanceof Literal literal)) {
             return expression;

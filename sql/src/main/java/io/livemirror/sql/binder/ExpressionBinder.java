@@ -58,7 +58,6 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
         try {
             Expression expression = bindNode(node);
             context.expressionSizes.checkSize(expression);
-            context.parameters.inferFromOperands(expression);
             return expression;
         } catch (LivemirrorException exception) {
             throw BindingErrors.addPosition(exception, node.position());
@@ -248,10 +247,8 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     }
 
     private Expression compareWithBound(ComparisonOperator operator, List<Expression> operand, List<Expression> bound) {
-        Expression comparison = RowComparisons.compareRows(
+        return RowComparisons.compareRows(
                 operator, context.parameters.applyTypes(operand), context.parameters.applyTypes(bound));
-        context.parameters.inferFromOperands(comparison);
-        return comparison;
     }
 
     private Expression bindInList(InList inList) {
@@ -309,7 +306,6 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
         for (Expression index : indexes) {
             value = ExpressionResolver.resolveSubscript(value, index);
             context.expressionSizes.checkSize(value);
-            context.parameters.inferFromOperands(value);
         }
         return value;
     }

@@ -215,13 +215,17 @@ final class FunctionBinder {
         }
         GuardedOperands filters = new GuardedOperands(callBinder, condition -> condition);
         ExpressionBinder argumentBinder = callBinder;
+        ParameterTypes parameters = callBinder.context().parameters;
+        List<DataType> previousTypes = parameters.copyTypes();
         if (call.filter() != null) {
             filters.addOperand(callBinder.withClause(Clause.ofScalar("FILTER")).bindCondition(call.filter(), "FILTER"));
             argumentBinder = callBinder.withClause(callBinder.clause().addGuard(() -> filters.listDecision(0)));
         }
         List<OrderKey> orderKeys = bindSortItems(call.orderBy(), argumentBinder);
+        Runnable inferences = parameters.deferInferences(previousTypes);
         List<Expression> arguments = new ArrayList<>(call.withinGroup() ? OrderKey.getValues(orderKeys) : List.of());
         arguments.addAll(bindArguments(call, call.withinGroup() ? callBinder : argumentBinder));
+        inferences.run();
         orderKeys = orderKeys.stream()
                 .map(key ->
                         key.withValue(callBinder.context().resultDefinitions.findEquivalent(key.value(), arguments)))

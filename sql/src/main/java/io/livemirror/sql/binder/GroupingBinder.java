@@ -101,6 +101,7 @@ final class GroupingBinder {
     /** Rewrites an expression over the FROM clause as one over the aggregation's output. */
     Expression replaceKeys(Expression expression) {
         if (expression.type().kind() == TypeKind.UNKNOWN
+                && !(expression instanceof Expression.Parameter)
                 && findKeyIndex(Coercions.resolveUnknown(expression)) >= 0
                 && sets.size() > 1) {
             return replaceKeys(Coercions.resolveUnknown(expression));

@@ -13,7 +13,6 @@ import java.util.List;
 /** The types of a statement's parameters. As in PostgreSQL, the first use that needs a type decides it. */
 final class ParameterTypes {
     private final List<DataType> types;
-    private boolean hasUntypedUse;
 
     ParameterTypes(List<DataType> declaredTypes) {
         types = new ArrayList<>(declaredTypes);
@@ -23,24 +22,22 @@ final class ParameterTypes {
         while (types.size() <= index) {
             types.add(DataType.UNKNOWN);
         }
-        hasUntypedUse |= types.get(index).kind() == TypeKind.UNKNOWN;
         return new Expression.Parameter(index, types.get(index));
     }
 
-    /** Records the types that coercion gave to the parameters among the operands of {@code expression}. */
-    void inferFromOperands(Expression expression) {
-        if (!types.isEmpty()) {
-            inferType(expression);
-            Expressions.getChildren(expression).forEach(this::inferFromOperand);
-        }
+    List<DataType> copyTypes() {
+        return List.copyOf(types);
     }
 
-    /** A function that is defined by other calls has its operands inside those. */
-    private void inferFromOperand(Expression operand) {
-        inferType(operand);
-        if (hasUntypedUse && (operand instanceof Expression.Call || operand instanceof Expression.Cast)) {
-            Expressions.getChildren(operand).forEach(this::inferFromOperand);
+    /** Undoes the inferences since {@code previousTypes}, of a clause that PostgreSQL binds later. The result repeats them. */
+    Runnable deferInferences(List<DataType> previousTypes) {
+        List<Expression> inferred = new ArrayList<>();
+        for (int index = 0; index < types.size(); index++) {
+            if (index >= previousTypes.size() || !previousTypes.get(index).equals(types.get(index))) {
+                inferred.add(new Expression.Parameter(index, types.set(index, DataType.UNKNOWN)));
+            }
         }
+        return () -> inferred.forEach(this::inferType);
     }
 
     /** Returns {@code operands} for another use, with the types that their parameters have been given since. */
@@ -81,7 +78,7 @@ final class ParameterTypes {
         return types.isEmpty();
     }
 
-    private void inferType(Expression expression) {
+    void inferType(Expression expression) {
         if (expression instanceof Expression.Parameter parameter
                 && types.get(parameter.index()).kind() == TypeKind.UNKNOWN) {
             types.set(parameter.index(), parameter.type().removeModifiers());

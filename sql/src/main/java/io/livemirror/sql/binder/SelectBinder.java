@@ -75,6 +75,7 @@ final class SelectBinder {
             plan = grouping.addAggregate(plan);
             addFilter(having);
         }
+        calls.windowInferences.forEach(Runnable::run);
         materializeValues(keepsUnknown && !select.distinct());
         if (orderKeys.isEmpty() && !select.distinct() && distinctKeys.isEmpty() && addsOnlySubqueries(calls.input)) {
             // PostgreSQL keeps the order of a sorted subquery or a series, which the joins of subqueries would lose.

@@ -29,6 +29,9 @@ final class SelectCalls {
     /** The window calls that take the order of {@link #input}, which an aggregate without GROUP BY then removes. */
     final List<ColumnReference> implicitlyOrderedWindows = new ArrayList<>();
 
+    /** The parameter types from window definitions, which PostgreSQL binds after the other clauses. */
+    final List<Runnable> windowInferences = new ArrayList<>();
+
     SelectCalls(LogicalNode input, Query.SelectBody select) {
         this.input = input;
         this.windows = select.windows();

@@ -3,6 +3,7 @@ package io.livemirror.sql.binder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.Coercions;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.relation.RelationLookup;
@@ -27,7 +28,9 @@ public final class StatementBinder {
     public static BoundStatement bindStatement(
             Query query, List<DataType> declaredParameterTypes, RelationLookup lookup) {
         BindingContext context = new BindingContext(lookup, declaredParameterTypes);
-        BoundQuery bound = context.bindWithInitialQueries(() -> new QueryBinder(context).bindQuery(query, Scope.EMPTY));
+        BoundQuery bound = Coercions.runWithParameterListener(
+                context.parameters::inferType,
+                () -> context.bindWithInitialQueries(() -> new QueryBinder(context).bindQuery(query, Scope.EMPTY)));
         if (bound.columns().size() > MAX_RESULT_COLUMN_COUNT) {
             throw new LivemirrorException(
                     SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + MAX_RESULT_COLUMN_COUNT + " entries");

@@ -79,12 +79,14 @@ final class WindowBinder {
         AggregateInvocation invocation = isAggregate
                 ? FunctionBinder.bindAggregate(call, binder)
                 : bindWindowFunction(name, binder.bindExpressions(call.arguments()));
+        List<DataType> previousTypes = context.parameters.copyTypes();
         WindowDefinition definition = resolveDefinition(over, List.copyOf(calls.windows.keySet()));
         List<Expression> partitionKeys = binder.bindExpressions(definition.partitionBy()).stream()
                 .map(BindingErrors::checkComparable)
                 .toList();
         List<OrderKey> orderKeys = new ArrayList<>(FunctionBinder.bindSortItems(definition.orderBy(), binder));
         WindowFrame frame = definition.frame() == null ? WindowFrame.DEFAULT : bindFrame(definition.frame(), orderKeys);
+        calls.windowInferences.add(context.parameters.deferInferences(previousTypes));
         if (orderKeys.isEmpty() && !calls.isGrouped && dependsOnRowOrder(name, frame)) {
             // PostgreSQL reads the rows of a sorted subquery in their order. They remain peers, so RANGE includes all.
             orderKeys.addAll(calls.input.findOrdering());
