@@ -3,6 +3,7 @@ package io.livemirror.definition.ddl;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.DefinitionValidity;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.catalog.TableBinding;
@@ -15,6 +16,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -76,10 +78,10 @@ public final class SourceFinisher {
                             && hasChanged(Objects.requireNonNull(checked.get()), editor.getCatalog(), current)) {
                         throw createConflict(source);
                     }
-                    acceptLaterDefinitions(editor, current);
                     if (isForced && !current.finished()) {
                         revertLaterDdl(editor, current, notices);
                     }
+                    acceptLaterDefinitions(editor, current, notices);
                     editor.putSource(current.withFinished(true));
                 },
                 (_, _, _) -> Set.of(),
@@ -87,7 +89,7 @@ public final class SourceFinisher {
     }
 
     /** A source that ends before DDL which has kept its rows is a shard that never migrates, so it limits no snapshot. */
-    private void acceptLaterDefinitions(CatalogEditor editor, SourceDefinition source) {
+    private void acceptLaterDefinitions(CatalogEditor editor, SourceDefinition source, Consumer<String> notices) {
         Catalog catalog = editor.getCatalog();
         catalog.bindings().origins().forEach((tableId, origin) -> {
             if (origin.validities().containsKey(source.id())
@@ -95,6 +97,11 @@ public final class SourceFinisher {
                 TableOrigin.Builder builder = new TableOrigin.Builder(origin, catalog);
                 builder.validities.remove(source.id());
                 editor.putOrigin(tableId, builder.build());
+                TableDefinition table = catalog.tables().get(tableId);
+                if (table != null && !origin.awaitedSourceIds().contains(source.id())) {
+                    notices.accept("table %s can have its name or columns from DDL that source \"%s\" has not reached"
+                            .formatted(table.schema().formatName(), source.name()));
+                }
             }
         });
     }
@@ -115,7 +122,8 @@ public final class SourceFinisher {
                 origin.validFromMicros.put(source.id(), micros);
                 origin.masks.removeIf(mask -> mask.sourceId() == source.id() && mask.fromMicros() > micros);
                 origin.bindings.computeIfPresent(source.id(), (_, binding) -> binding.withoutProblem());
-            } else {
+            }
+            if (micros > watermarkMicros || getNameReuseMicros(catalog, table.id(), source) > watermarkMicros) {
                 origin.awaitedSourceIds.add(source.id());
                 notices.accept(
                         "table %1$s can have a part of DDL that source \"%2$s\" has not reached, so it fails until ALTER SOURCE %2$s RELOAD TABLE %1$s accepts its rows as they are"
@@ -254,7 +262,32 @@ public final class SourceFinisher {
     }
 
     private static long getValidFromMicros(Catalog catalog, int tableId, SourceDefinition source) {
-        return catalog.bindings().getOrigin(tableId).validFromMicros().getOrDefault(source.id(), Long.MIN_VALUE);
+        return Math.max(
+                catalog.bindings().getOrigin(tableId).validFromMicros().getOrDefault(source.id(), Long.MIN_VALUE),
+                getNameReuseMicros(catalog, tableId, source));
+    }
+
+    /** Returns the watermark below which the name of the table or of a column can still have stood for other values. */
+    private static long getNameReuseMicros(Catalog catalog, int tableId, SourceDefinition source) {
+        DefinitionValidity validity =
+                catalog.bindings().getOrigin(tableId).validities().get(source.id());
+        TableDefinition table = catalog.tables().get(tableId);
+        if (validity == null || table == null) {
+            return Long.MIN_VALUE;
+        }
+        long micros = validity.getBackfillMicros(table.schema());
+        if (validity.nameMicros() > micros) {
+            for (Map.Entry<Integer, TableOrigin> other :
+                    catalog.bindings().origins().entrySet()) {
+                if (other.getKey() != tableId) {
+                    long releaseMicros = Math.max(
+                            other.getValue().getValidity(source.id()).nameMicros(),
+                            other.getValue().validFromMicros().getOrDefault(source.id(), 0L));
+                    micros = Math.max(micros, Math.min(validity.nameMicros(), releaseMicros));
+                }
+            }
+        }
+        return micros == 0 ? Long.MIN_VALUE : micros;
     }
 
     private static void requireNoProblem(SourceDefinition source, @Nullable String problem, String advice) {

@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.distribution.fixture.TestPostgres;
-import java.io.IOException;
 import java.sql.Connection;
+import java.util.HashSet;
+import java.util.Set;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -29,8 +30,9 @@ class ForcedFinishTest {
     private String senderPid;
 
     @BeforeAll
-    static void startServers() throws IOException {
+    static void startServers() throws Exception {
         postgres = new TestPostgres();
+        postgres.disableAutovacuum();
         cluster = new TestCluster(1, "1g");
     }
 
@@ -64,7 +66,7 @@ class ForcedFinishTest {
     void emptyMirror() throws Exception {
         signalSender("CONT");
         cluster.execute("DROP SOURCE " + shard.name());
-        cluster.execute("DROP TABLE IF EXISTS item, item_1, pause");
+        cluster.execute("DROP TABLE IF EXISTS item, item_1, old_item, pause");
     }
 
     @ParameterizedTest
@@ -76,12 +78,54 @@ class ForcedFinishTest {
             })
     void stalledStreamKeepsTheRowsFromBeforeTheDdl(String ddl) throws Exception {
         waitForReading(ddl, "marker");
+        finishStalledSource();
+        assertThat(cluster.queryRows("TABLE item ORDER BY 1")).containsExactly("1|10", "11|10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE item ADD total bigint; UPDATE item SET total = amount; ALTER TABLE item DROP amount; ALTER TABLE item RENAME total TO amount",
+                "ALTER TABLE item ALTER amount TYPE text"
+            })
+    void stalledStreamKeepsTheValuesOfAReplacedColumn(String ddl) throws Exception {
+        shard.execute(ddl);
+        waitForPolls();
+        finishStalledSource();
+        assertThat(cluster.queryRows("TABLE item ORDER BY 1")).containsExactly("1|10", "11|10");
+    }
+
+    @Test
+    void deferredReadingsSpareAReload() throws Exception {
+        shard.execute("ALTER TABLE item DROP amount", "INSERT INTO item VALUES (2)");
+        waitForPolls();
+        shard.execute("ALTER TABLE item ADD note text", "INSERT INTO item VALUES (3, 'a')");
+        waitForPolls();
+        try (Connection writer = shard.connect()) {
+            // A load would wait for this transaction.
+            Sql.execute(writer, "BEGIN; SELECT pg_current_xact_id()");
+            signalSender("CONT");
+            cluster.execute(shard.formatBarrier() + "; SELECT snapshot_timestamp()");
+            assertThat(cluster.queryRows("TABLE item ORDER BY 1")).isEqualTo(shard.queryRows("TABLE item ORDER BY 1"));
+        }
+    }
+
+    @Test
+    void tableThatHasTakenTheNameOfAnotherFailsUntilItIsAccepted() throws Exception {
+        waitForReading("ALTER TABLE item RENAME TO old_item", "marker");
+        shard.execute("ALTER TABLE pause RENAME TO item");
+        waitUntil(() ->
+                assertThat(cluster.queryRows("SELECT tablename FROM pg_tables")).contains("item"));
+        finishStalledSource();
+        assertThatThrownBy(() -> cluster.queryRows("TABLE item")).hasMessageContaining("accepts them");
+    }
+
+    private void finishStalledSource() throws Exception {
         // Dropping the slot would wait for the paused process.
         try (Connection connection = postgres.connect()) {
             Sql.execute(connection, "ALTER DATABASE %s ALLOW_CONNECTIONS false".formatted(shard.name()));
         }
         cluster.execute("ALTER SOURCE %s FINISH FORCE".formatted(shard.name()));
-        assertThat(cluster.queryRows("TABLE item ORDER BY 1")).containsExactly("1|10", "11|10");
     }
 
     @Test
@@ -124,6 +168,17 @@ class ForcedFinishTest {
         waitUntil(() -> assertThat(cluster.queryRows(
                         "SELECT column_name FROM information_schema.columns WHERE table_name = 'pause'"))
                 .contains(markerName));
+    }
+
+    /** Each periodic reading ends with a query of the slot's retained WAL. */
+    private void waitForPolls() {
+        Set<String> startTimes = new HashSet<>();
+        waitUntil(() -> {
+            startTimes.addAll(
+                    shard.queryRows(
+                            "SELECT query_start FROM pg_stat_activity WHERE application_name = 'livemirror' AND state = 'idle' AND query ~ 'restart_lsn'"));
+            assertThat(startTimes).hasSizeGreaterThan(2);
+        });
     }
 
     private void signalSender(String signalName) throws Exception {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +15,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** DDL that keeps a table's rows refuses only the queries whose answers depend on it. */
 class OnlineChangeSnapshotTest extends MirrorTestBase {
+    @BeforeAll
+    static void disableAutovacuum() throws Exception {
+        postgres.disableAutovacuum();
+    }
+
     @BeforeEach
     void mirrorTables() throws Exception {
         shard.execute("""
@@ -61,6 +67,39 @@ class OnlineChangeSnapshotTest extends MirrorTestBase {
     void forcedFinishKeepsTheRowsThatDdlHasRemovedAheadOfTheStream() throws Exception {
         finishBehindDdl("DROP TABLE item_1");
         assertThat(cluster.queryRows("TABLE item")).containsExactly("1|10|a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE item ADD total bigint; UPDATE item SET total = amount; ALTER TABLE item DROP amount; ALTER TABLE item RENAME total TO amount",
+                "ALTER TABLE item RENAME amount TO total; ALTER TABLE item ADD amount bigint; UPDATE item SET amount = total",
+                "ALTER TABLE item ADD total bigint GENERATED ALWAYS AS (amount) STORED"
+            })
+    void forcedFinishBehindABackfillFailsItsTableUntilItIsAccepted(String ddl) throws Exception {
+        finishBehindDdl(ddl);
+        assertFailsUntilAccepted("item", 1);
+        assertThat(cluster.queryRows("TABLE pause")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "ALTER TABLE item ATTACH PARTITION extra FOR VALUES FROM (10) TO (20) | item | 1",
+                "ALTER TABLE item DETACH PARTITION item_1 | item_1 | 0"
+            })
+    void forcedFinishFailsATableThatLacksMovedRows(String ddl, String tableName, int rowCount) throws Exception {
+        shard.execute("CREATE TABLE extra (LIKE item INCLUDING ALL); INSERT INTO extra VALUES (11)");
+        assertEqualAfterLoad(shard, "TABLE extra");
+        finishBehindDdl(ddl);
+        assertFailsUntilAccepted(tableName, rowCount);
+    }
+
+    private void assertFailsUntilAccepted(String tableName, int rowCount) throws Exception {
+        assertThatThrownBy(() -> cluster.queryRows("TABLE " + tableName)).hasMessageContaining("accepts them");
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE %s".formatted(shard.name(), tableName));
+        assertThat(cluster.queryRows("TABLE " + tableName)).hasSize(rowCount);
     }
 
     @Test

@@ -5,7 +5,9 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.source.Publication;
+import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.definition.ddl.TypeWidening;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -56,6 +58,39 @@ public final class AffectedTables {
             }
         }
         return changes;
+    }
+
+    /** Returns whether following {@code publication} can remove a mirrored table or column, and so its stored values. */
+    public boolean mayDiscardValues(Publication publication) {
+        Map<Integer, PublishedTable> tablesByOid = new HashMap<>();
+        Set<Long> memberOids = new HashSet<>();
+        for (PublishedTable table : publication.tables()) {
+            TableMapping namesake = mappings.get(table.formatName());
+            if (namesake != null && namesake.source().oid() != table.oid()) {
+                return true;
+            }
+            tablesByOid.put(table.oid(), table);
+            memberOids.addAll(table.hierarchy().members().keySet());
+        }
+        mappings.values()
+                .forEach(mapping ->
+                        memberOids.addAll(mapping.source().hierarchy().members().keySet()));
+        return mappings.values().stream().filter(TableMapping::isLoaded).anyMatch(mapping -> {
+            PublishedTable current = tablesByOid.get(mapping.source().oid());
+            return current == null
+                    ? mapping.wasMember()
+                            || memberOids.contains(
+                                    Integer.toUnsignedLong(mapping.source().oid()))
+                    : !keepsColumns(mapping.source(), current);
+        });
+    }
+
+    private static boolean keepsColumns(PublishedTable previous, PublishedTable current) {
+        return previous.keyNames().equals(current.keyNames())
+                && previous.columns().stream().allMatch(old -> {
+                    PublishedColumn column = current.findColumn(old.number());
+                    return column != null && TypeWidening.isWidening(old.type(), column.type());
+                });
     }
 
     static Map<Integer, PublishedTable> mapTablesByOid(Publication publication) {

@@ -38,6 +38,13 @@ public record DefinitionChange(TableMapping mapping, PublishedTable current) {
                 columnMicros.put(column.id(), latestMicros);
             }
         }
+        boolean dropsColumn = false;
+        boolean renamesColumn = false;
+        for (PublishedColumn old : mapping.source().columns()) {
+            PublishedColumn column = current.findColumn(old.number());
+            dropsColumn |= column == null;
+            renamesColumn |= column != null && !column.name().equals(old.name());
+        }
         return new DefinitionValidity(
                 latestMicros,
                 mapping.source().formatName().equals(current.formatName()) ? validity.nameMicros() : latestMicros,
@@ -45,7 +52,9 @@ public record DefinitionChange(TableMapping mapping, PublishedTable current) {
                         ? validity.columnListMicros()
                         : latestMicros,
                 isPending ? latestMicros : 0,
-                Map.copyOf(columnMicros));
+                Map.copyOf(columnMicros),
+                dropsColumn ? latestMicros : validity.dropMicros(),
+                renamesColumn ? latestMicros : validity.renameMicros());
     }
 
     private boolean changesColumn(ColumnSchema mirrored) {

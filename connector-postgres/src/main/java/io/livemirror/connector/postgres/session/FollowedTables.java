@@ -323,6 +323,11 @@ final class FollowedTables {
         updateStatus();
     }
 
+    /** See {@link AffectedTables#mayDiscardValues}. */
+    boolean mayDiscardValues(Publication publication) {
+        return createAffectedTables(context.catalogs().getCatalog()).mayDiscardValues(publication);
+    }
+
     /** Returns whether the watermark may pass the transactions so far, if {@code publication} has all DDL up to them. */
     boolean isGuardedAgainst(Publication publication) {
         return (reconciledPublication != null && reconciledPublication.hasSameTables(publication))

@@ -10,6 +10,7 @@ import io.livemirror.connector.postgres.source.CatalogVersion;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.definition.ddl.TypeWidening;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ final class RevertibleDdl {
     void updateEntries(CatalogEditor editor, Catalog before, boolean isAhead, long micros) {
         Catalog after = editor.getCatalog();
         int sourceId = context.sourceId();
+        // The rows of a removed table can have moved to any table that the edit alters.
+        boolean removesTable =
+                !after.tables().keySet().containsAll(before.tables().keySet());
         after.bindings().origins().forEach((tableId, origin) -> {
             TableOrigin old = before.bindings().getOrigin(tableId);
             if (origin.equals(old)) {
@@ -57,7 +61,11 @@ final class RevertibleDdl {
                     .mapToLong(RowMask::untilMicros)
                     .reduce(old.validFromMicros().getOrDefault(sourceId, Long.MIN_VALUE), Math::max);
             TableOrigin.Builder builder = new TableOrigin.Builder(origin, after);
+            boolean isRaised = !Objects.equals(
+                    old.validFromMicros().get(sourceId),
+                    origin.validFromMicros().get(sourceId));
             if (!keepsStoredRows(before, after, tableId)
+                    || (isRaised && (removesTable || !keepsNames(old, origin)))
                     || (builder.revertMicros.containsKey(sourceId) && !endedMasks.isEmpty())) {
                 builder.revertMicros.remove(sourceId);
             } else if (isAhead
@@ -123,7 +131,21 @@ final class RevertibleDdl {
                         || binding.problem() == null
                         || old.revertMicros().containsKey(context.sourceId()))
                 && origin.formerTableIds().equals(old.formerTableIds())
-                && (oldTable == null || table == null || keepsValues(oldTable.schema(), table.schema()));
+                && oldTable != null
+                && (table == null || keepsValues(oldTable.schema(), table.schema()));
+    }
+
+    /** Returns whether each of the source's names stands for the same stored values in both origins. */
+    private boolean keepsNames(TableOrigin old, TableOrigin origin) {
+        TableBinding oldBinding = old.findBinding(context.sourceId());
+        TableBinding binding = origin.findBinding(context.sourceId());
+        if (oldBinding == null || binding == null) {
+            return !old.awaitedSourceIds().contains(context.sourceId());
+        }
+        return oldBinding.name().equals(binding.name())
+                && oldBinding.columns().size() == binding.columns().size()
+                && binding.columns().stream()
+                        .allMatch(column -> oldBinding.findColumnId(column.name()) == column.columnId());
     }
 
     private static boolean keepsValues(TableSchema before, TableSchema after) {

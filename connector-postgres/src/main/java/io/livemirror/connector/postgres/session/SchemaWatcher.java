@@ -14,6 +14,8 @@ import io.livemirror.connector.postgres.source.TransientMemberDetector;
 import io.livemirror.connector.postgres.source.XidSnapshot;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class SchemaWatcher {
     private static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final String LOCK_NOT_AVAILABLE = "55P03";
+    private static final int MAX_DEFERRED_READING_COUNT = 16;
 
     private final ConnectorContext context;
     private final FollowedTables tables;
@@ -58,6 +61,9 @@ final class SchemaWatcher {
     private long appliedCatalogVersion;
     private @Nullable Reading latest;
     private @Nullable Reading applied;
+
+    /** The periodic readings, from one that can discard stored values on, which wait until the stream needs a later one. */
+    private final Deque<Reading> deferredReadings = new ArrayDeque<>();
 
     /** The newest reading that the log's batches rely on. It is applied at the next heartbeat. */
     private @Nullable Reading checked;
@@ -87,10 +93,26 @@ final class SchemaWatcher {
         memberDetector = new TransientMemberDetector(context.slot().name());
     }
 
-    /** Follows any DDL so far, in a transaction of its own. The stream continues while the catalog is read. */
+    /** Follows or defers any DDL so far, in a transaction of its own. The stream continues while the catalog is read. */
     void pollCatalog() throws SQLException, IOException {
         Reading reading = readPublication();
-        tables.runLocked(scope, () -> applyReading(reading, isAheadOfStream()));
+        tables.runLocked(scope, () -> {
+            boolean isAhead = isAheadOfStream();
+            applyReading(isAhead && applied != null && deferReading(applied, reading) ? applied : reading, isAhead);
+        });
+    }
+
+    /** Returns whether {@code reading} must wait. FINISH FORCE could not restore the values that it discards. */
+    private boolean deferReading(Reading current, Reading reading) {
+        Reading previous = Objects.requireNonNullElse(deferredReadings.peekLast(), current);
+        // The stream's own reading includes the DDL of those above the limit.
+        if (reading.number > previous.number
+                && deferredReadings.size() < MAX_DEFERRED_READING_COUNT
+                && !previous.publication.hasSameTables(reading.publication)
+                && (!deferredReadings.isEmpty() || tables.mayDiscardValues(reading.publication))) {
+            deferredReadings.add(reading);
+        }
+        return !deferredReadings.isEmpty();
     }
 
     /** Follows the DDL of transaction {@code xid} and all earlier ones. The caller holds the lock. */
@@ -273,6 +295,9 @@ final class SchemaWatcher {
     private void applyReading(Reading reading, boolean isAhead) throws SQLException {
         if (applied != null && applied.number > reading.number) {
             return;
+        }
+        while (!deferredReadings.isEmpty() && deferredReadings.getFirst().number < reading.number) {
+            applyReading(deferredReadings.removeFirst(), false);
         }
         long catalogVersion = context.catalogs().getCatalog().definitionVersion();
         boolean isUnchanged = applied != null
