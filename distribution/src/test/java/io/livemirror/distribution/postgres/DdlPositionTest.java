@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +39,11 @@ class DdlPositionTest extends MirrorTestBase {
 
     private static final String CREATE_ITEMS =
             "CREATE TABLE item (id int PRIMARY KEY, amount int); INSERT INTO item VALUES (1, 10)";
+
+    @BeforeAll
+    static void disableAutovacuum() throws Exception {
+        postgres.disableAutovacuum();
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -217,6 +223,38 @@ class DdlPositionTest extends MirrorTestBase {
             CREATE FUNCTION format_label(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN %s; END$$;
             CREATE TABLE job (id int PRIMARY KEY, label text GENERATED ALWAYS AS (format_label(id)) STORED)""".formatted(body), "TABLE job");
         assertEachSnapshot("TABLE job", setting + "; INSERT INTO job VALUES (1)", "DELETE FROM job; " + laterDdl);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "is_paid(status)",
+                "CASE status WHEN 'paid' THEN true END",
+                "NULLIF(status, 'paid') IS NULL",
+                "status IS DISTINCT FROM 'paid'",
+                "(id, status) >= (1, 'paid')"
+            })
+    void deletedRowHasNoValueOfAnotherSearchPath(String expression) throws Exception {
+        mirrorTables("""
+            CREATE EXTENSION citext; CREATE FUNCTION is_paid(citext) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT $1 = 'paid'$$;
+            CREATE TABLE job (id int PRIMARY KEY, status citext, paid bool GENERATED ALWAYS AS (%s) STORED)""".formatted(expression), "TABLE job");
+        assertEachSnapshot("TABLE job", "INSERT INTO job VALUES (1, 'PAID')", "DELETE FROM job");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(citext) RETURNS bool IMMUTABLE RETURN $1 = 'paid'",
+                "(citext) RETURNS bool IMMUTABLE LANGUAGE sql SET search_path = public AS $$SELECT $1 = 'paid'$$",
+                "(citext) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT starts_with(lower($1), 'p')$$",
+                "(job text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT replace(job, 'P', 'L') = 'LAID'$$"
+            })
+    void functionThatNoSearchPathChangesRefusesNoSnapshot(String definition) throws Exception {
+        mirrorTables("""
+            CREATE EXTENSION citext; CREATE FUNCTION is_paid%s;
+            CREATE TABLE job (id int PRIMARY KEY, status citext, paid bool GENERATED ALWAYS AS (is_paid(status)) STORED)""".formatted(definition), "TABLE job");
+        assertThat(assertEachSnapshot("TABLE job", "INSERT INTO job VALUES (1, 'PAID')", "DELETE FROM job"))
+                .isZero();
     }
 
     @Test

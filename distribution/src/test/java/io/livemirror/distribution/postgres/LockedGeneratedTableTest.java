@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A migration locks a table before the connector has the generated values of its last changes. */
 class LockedGeneratedTableTest extends MirrorTestBase {
     private static final String QUERY = "SELECT id, amount, total FROM item";
+
+    @BeforeAll
+    static void disableAutovacuum() throws Exception {
+        postgres.disableAutovacuum();
+    }
 
     @ParameterizedTest
     @CsvSource(
@@ -47,6 +53,32 @@ class LockedGeneratedTableTest extends MirrorTestBase {
             assertTableFails(shard, "item", "lock timeout");
         }
         assertEqualAfterLoad(shard, QUERY);
+    }
+
+    /** The connector's evaluation gives false under each of its variants of the settings. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "CREATE EXTENSION citext | citext | PAID | RETURN $1 LIKE 'paid'",
+                "CREATE TYPE status AS ENUM ('paid') | text | paid | RETURN $1::status IS NOT NULL; EXCEPTION WHEN others THEN RETURN false",
+                "CREATE FUNCTION length(varchar) RETURNS int RETURN 0 | varchar | paid | RETURN length($1) = 0",
+                "SELECT | timestamptz | 2020-01-01 06:00Z | RETURN extract(hour FROM $1) BETWEEN 9 AND 17"
+            })
+    void valueThatCanDependOnItsWriterIsNotEvaluated(String setup, String type, String input, String body)
+            throws Exception {
+        shard.execute(setup, """
+            CREATE FUNCTION is_valid(%1$s) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$BEGIN %2$s; END$$;
+            CREATE TABLE item (id int PRIMARY KEY, input %1$s, output bool GENERATED ALWAYS AS (is_valid(input)) STORED)""".formatted(type, body));
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        try (Connection migration = shard.connect()) {
+            lockAfterChange(
+                    migration, "SET LOCAL TimeZone = 'Asia/Tokyo'; INSERT INTO item VALUES (1, '%s')".formatted(input));
+            queryMirror(shard, "SELECT 1");
+        }
+        assertEqualAfterLoad(shard, "SELECT output FROM item");
     }
 
     private void mirrorTable(String functionBody, String expression) throws Exception {

@@ -257,7 +257,10 @@ final class GeneratedColumns {
     private Set<Integer> findRepeatableOutputs(SourceConnection connection, int xid) throws SQLException {
         Set<Integer> numbers = new HashSet<>();
         for (PublishedColumn output : outputs) {
+            // No later change replaces the value of a locked table's current row.
             if (getColumn(output.number()).isRead
+                    && (!isTableLocked
+                            || EvaluationChecker.hasExhaustiveVariants(connection, table.oid(), output.number()))
                     && EvaluationChecker.hasRepeatableFunctions(connection, table.oid(), output.number(), xid)) {
                 numbers.add(output.number());
             }

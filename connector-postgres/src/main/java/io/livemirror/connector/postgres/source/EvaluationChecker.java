@@ -30,12 +30,8 @@ public final class EvaluationChecker {
                     + "|(clock|statement|transaction)_timestamp|random|uuid_generate|uuidv\\d|\\m(pg_(?!catalog)|inet_client_|txid_)|(next|curr|last)val"
                     + "|\\m(from|join)\\s+\"?\\w+\"?\\.|to_(char|number|date|timestamp).*(\\mTM|[09][DGLS]|[LS][09])";
 
-    /**
-     * A body in a string has no recorded dependencies, so each function whose name it contains counts as called. Compiled
-     * code is judged by the declaration that the server or an extension gave it, because anyone's own can be falsely
-     * IMMUTABLE. That of unaccent often is, and depends only on a dictionary.
-     */
-    private static final String FUNCTIONS_QUERY = """
+    /** A body in a string has no recorded dependencies, so each function whose name it contains counts as called. */
+    private static final String CALLED_FUNCTIONS = """
             WITH RECURSIVE function AS (
                 SELECT oid, proname, prolang, probin, prosrc, xmin AS row_version, concat(prosrc, pg_get_function_sqlbody(oid)) AS body FROM pg_proc WHERE oid >= 16384),
             called AS (
@@ -45,6 +41,13 @@ public final class EvaluationChecker {
                 WHERE f.adrelid = ?::int4::oid AND f.adnum = ?
                 UNION
                 SELECT callee.oid FROM called JOIN function caller USING (oid) JOIN function callee ON strpos(lower(caller.body), lower(callee.proname)) > 0)
+            """;
+
+    /**
+     * Compiled code is judged by the declaration that the server or an extension gave it, because anyone's own can be falsely
+     * IMMUTABLE. That of unaccent often is, and depends only on a dictionary.
+     */
+    private static final String FUNCTIONS_QUERY = CALLED_FUNCTIONS + """
             SELECT (NOT EXISTS (
                 SELECT FROM called JOIN function f USING (oid) JOIN pg_language l ON l.oid = f.prolang
                 WHERE age(f.row_version) BETWEEN 0 AND age(?::text::xid)
@@ -57,18 +60,82 @@ public final class EvaluationChecker {
                             AND CASE WHEN o.oid < 16384 THEN o.provolatile = 'i' OR (o.provolatile = 's' AND o.proname !~* ?)
                                      ELSE o.provolatile = 'i' AND o.xmin IN (d.xmin, e.xmin) END)) END))::text""";
 
+    /** The called functions that have a text, the words in it, and the types that their values can have. An extension's functions over its own types are trusted. */
+    private static final String FUNCTION_TEXTS = CALLED_FUNCTIONS + """
+            , examined AS (
+                SELECT oid FROM called JOIN pg_proc p USING (oid) WHERE 16384 > ALL (proargtypes::oid[])
+                    OR NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')),
+            interpreted AS MATERIALIZED (
+                SELECT lower(f.body) AS body,
+                       p.prosqlbody IS NULL AND NOT EXISTS (SELECT FROM unnest(p.proconfig) s WHERE starts_with(s, 'search_path=')) AS uses_path
+                FROM examined JOIN function f USING (oid) JOIN pg_proc p USING (oid)
+                JOIN pg_language l ON l.oid = f.prolang AND l.lanname IN ('sql', 'plpgsql')),
+            word AS MATERIALIZED (
+                SELECT DISTINCT m[2] AS name, uses_path AND m[1] IS NULL AS uses_path, m[3] IS NOT NULL AS is_call,
+                       EXISTS (SELECT FROM interpreted WHERE body ~ '(?<!raise )\\mexception\\M|to_reg') AS tolerates_absence
+                FROM interpreted, regexp_matches(body, '(\\."*)?(\\w+)("*\\s*\\()?', 'g') m),
+            used_type AS (
+                SELECT unnest(p.proargtypes::oid[] || p.prorettype) AS oid FROM pg_proc p JOIN examined USING (oid)
+                UNION SELECT prorettype FROM pg_proc JOIN word ON proname = word.name::name AND is_call WHERE 16384 > ALL (proargtypes::oid[])
+                UNION SELECT t.oid FROM pg_type t JOIN word ON lower(typname) = word.name
+                      WHERE NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = typrelid AND relkind <> 'c')
+                UNION SELECT part.oid FROM used_type JOIN pg_type t USING (oid) CROSS JOIN LATERAL (
+                    SELECT t.typelem UNION ALL SELECT t.typbasetype
+                    UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+                    UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part(oid))
+            """;
+
+    /**
+     * Tests for a name that a writer's search path can resolve to a user's object, while the connector's raises no error: an
+     * overloaded one, or any under an exception handler. The deparsed expression cannot qualify the operator of CASE, NULLIF,
+     * IS DISTINCT FROM or a row comparison. Trying another path would run the code of other roles.
+     */
+    private static final String SEARCH_PATH_QUERY = FUNCTION_TEXTS + """
+            , object AS (
+                SELECT 'f' AS kind, oid, proname AS name FROM pg_proc
+                WHERE NOT EXISTS (SELECT FROM unnest(proargtypes::oid[]) type_oid WHERE type_oid >= 16384 AND type_oid NOT IN (TABLE used_type))
+                UNION ALL SELECT 't', oid, typname FROM pg_type
+                UNION ALL SELECT 'c', oid, collname FROM pg_collation UNION ALL SELECT 's', oid, cfgname FROM pg_ts_config)
+            SELECT (EXISTS (
+                SELECT FROM word JOIN object o ON lower(o.name) = word.name WHERE uses_path AND (is_call OR kind <> 'f')
+                GROUP BY kind, o.name HAVING bool_or(o.oid >= 16384) AND bool_or(o.oid < 16384 OR tolerates_absence))
+            OR EXISTS (
+                SELECT FROM pg_attrdef WHERE adrelid = ?::int4::oid AND adnum = ?
+                  AND adbin::text ~ '(DISTINCT|NULLIF)EXPR :opno \\d{5}|OPEXPR :opno \\d{5}[^}]*CASETESTEXPR|:opnos \\(o[ \\d]* \\d{5}')
+            OR EXISTS (
+                SELECT FROM interpreted, pg_operator o
+                WHERE uses_path AND o.oid >= 16384
+                  AND (oprleft < 16384 OR oprleft IN (TABLE used_type)) AND (oprright < 16384 OR oprright IN (TABLE used_type))
+                  AND (oprname IN (SELECT oprname FROM pg_operator WHERE oid < 16384) OR EXISTS (SELECT FROM word WHERE tolerates_absence))
+                  AND (strpos(replace(regexp_replace(body, ':=|operator\\s*\\(\\S+\\.[^)]*\\)', '', 'g'), '!=', '<>'), oprname) > 0
+                       OR (oprname ~ '^[!<>=~*]+$' AND body ~ '\\m(i?like|similar|in|between|distinct|nullif|using|natural)\\M|\\mcase\\M(?!\\s+when)'))))::text""";
+
+    /** Tests for a value or a literal that a setting changes, if the variants have only some of that setting's values. */
+    private static final String UNTRIED_SETTINGS_QUERY = FUNCTION_TEXTS + """
+            SELECT (EXISTS (SELECT FROM interpreted WHERE body ~ '@@|\\\\|_tz\\M|ts_headline')
+                 OR EXISTS (SELECT FROM used_type JOIN pg_type USING (oid)
+                            WHERE typcategory IN ('D', 'T') OR typname IN ('tsvector', 'tsquery', 'money', 'xml')))::text""";
+
     private EvaluationChecker() {}
 
-    /** Returns whether the column's functions are older than transaction {@code xid}, and name no state of a session. */
+    /** Returns whether {@link #isIndependentOfSettings} tries each setting that can change the column's functions. */
+    public static boolean hasExhaustiveVariants(SourceConnection connection, int tableOid, int columnNumber)
+            throws SQLException {
+        return !Boolean.parseBoolean(connection.queryText(UNTRIED_SETTINGS_QUERY, tableOid, columnNumber));
+    }
+
+    /** Returns whether the column's functions are older than transaction {@code xid}, and use no state of a session, such as its search path. */
     public static boolean hasRepeatableFunctions(SourceConnection connection, int tableOid, int columnNumber, int xid)
             throws SQLException {
         return Boolean.parseBoolean(connection.queryText(
-                FUNCTIONS_QUERY,
-                tableOid,
-                columnNumber,
-                Integer.toUnsignedString(xid),
-                SESSION_STATE_PATTERN,
-                SESSION_STATE_PATTERN));
+                        FUNCTIONS_QUERY,
+                        tableOid,
+                        columnNumber,
+                        Integer.toUnsignedString(xid),
+                        SESSION_STATE_PATTERN,
+                        SESSION_STATE_PATTERN))
+                && !Boolean.parseBoolean(
+                        connection.queryText(SEARCH_PATH_QUERY, tableOid, columnNumber, tableOid, columnNumber));
     }
 
     /** Returns whether {@code query} has the same rows under other settings, in the open REPEATABLE READ transaction. */
