@@ -5,7 +5,7 @@
 **Cause.** Both columns had one `attnum`, which counted as a rename. A reused table OID had the same fault.
 
 **Fix.** If the server may have lost DDL, `DivergedMappings` renumbers the saved tables and columns that have lost their names, so they count as dropped. It spares one
-if the server still has the `pg_attribute` row of the same or a later transaction. Matching only by name, as for another system, would end the views and grants of every real rename.
+if the server still has the `pg_attribute` row of the same or a later transaction; [H196](h196-overlapping-lost-migration.md) corrects that. Matching only by name, as for another system, would end the views and grants of every real rename.
 
 **Test.** `SourceFailureTest.columnThatTakesTheNumberOfALostOneIsNoRename`.
 

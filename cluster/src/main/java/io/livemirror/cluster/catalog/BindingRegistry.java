@@ -56,6 +56,15 @@ public record BindingRegistry(
         return tableIds;
     }
 
+    /** Returns the mirrored table that a dropped source filled from its table {@code name}, or 0. */
+    public int findDroppedSourceTableId(String name) {
+        return origins.entrySet().stream()
+                .filter(entry -> entry.getValue().droppedSourceNames().contains(name))
+                .mapToInt(Map.Entry::getKey)
+                .max()
+                .orElse(0);
+    }
+
     public BindingRegistry withOrigin(int tableId, TableOrigin origin) {
         if (origin.equals(getOrigin(tableId))) {
             return this;

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param droppedSourceColumnIds the columns with a default whose last source was dropped; empty below feature level 2
  * @param movedColumnIds by source id and the source's column number, the column to which views and grants have followed it. The
  *     source's log can lack that move after a restart. Empty below feature level 2.
+ * @param droppedSourceNames the table's names on dropped sources, until an active source has reconciled it; empty below feature level 2
+ * @param outdatedTypeColumnIds the columns whose type is only that of a dropped or a staged source; empty below feature level 2
  */
 public record TableOrigin(
         List<Group> groups,
@@ -50,13 +52,15 @@ public record TableOrigin(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> revertMicros,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, DefinitionValidity> validities,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> droppedSourceColumnIds,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> movedColumnIds) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> movedColumnIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> droppedSourceNames,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> outdatedTypeColumnIds) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
     public static final TableOrigin EMPTY = new TableOrigin(
             List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(), Map.of(),
-            Map.of(), Map.of(), Set.of(), Map.of());
+            Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), Set.of());
 
     public TableOrigin {
         replacements = Objects.requireNonNullElse(replacements, Map.of());
@@ -64,6 +68,8 @@ public record TableOrigin(
         validities = Objects.requireNonNullElse(validities, Map.of());
         droppedSourceColumnIds = Objects.requireNonNullElse(droppedSourceColumnIds, Set.of());
         movedColumnIds = Objects.requireNonNullElse(movedColumnIds, Map.of());
+        droppedSourceNames = Objects.requireNonNullElse(droppedSourceNames, Set.of());
+        outdatedTypeColumnIds = Objects.requireNonNullElse(outdatedTypeColumnIds, Set.of());
     }
 
     /** The sources that have one binding. */
@@ -85,6 +91,8 @@ public record TableOrigin(
         public final Map<Integer, DefinitionValidity> validities;
         public final Set<Integer> droppedSourceColumnIds;
         public final Map<Integer, Map<Integer, Integer>> movedColumnIds;
+        public final Set<String> droppedSourceNames;
+        public final Set<Integer> outdatedTypeColumnIds;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -103,6 +111,8 @@ public record TableOrigin(
             validities = new HashMap<>(origin.validities);
             droppedSourceColumnIds = new HashSet<>(origin.droppedSourceColumnIds);
             movedColumnIds = new HashMap<>(origin.movedColumnIds);
+            droppedSourceNames = new HashSet<>(origin.droppedSourceNames);
+            outdatedTypeColumnIds = new HashSet<>(origin.outdatedTypeColumnIds);
             Set<Integer> sourceIds = catalog.sources().keySet();
             bindings.keySet().retainAll(sourceIds);
             revertMicros.keySet().retainAll(sourceIds);
@@ -147,7 +157,9 @@ public record TableOrigin(
                     Map.copyOf(revertMicros),
                     Map.copyOf(validities),
                     Set.copyOf(droppedSourceColumnIds),
-                    Map.copyOf(movedColumnIds));
+                    Map.copyOf(movedColumnIds),
+                    Set.copyOf(droppedSourceNames),
+                    Set.copyOf(outdatedTypeColumnIds));
         }
     }
 

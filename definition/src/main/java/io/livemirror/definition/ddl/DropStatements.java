@@ -46,6 +46,7 @@ final class DropStatements {
             ReferenceSources.requireExistingSources(editor.getCatalog());
             Exclusions.recordDrops(catalog, editor, objectIds);
             SourceDefaults.recordDrops(catalog, editor);
+            DroppedBindings.recordDrops(catalog, editor);
             for (RoleDefinition role : editor.getCatalog().roles().values()) {
                 List<Grant> grants = role.grants().stream()
                         .filter(grant -> !objectIds.contains(grant.objectId()))

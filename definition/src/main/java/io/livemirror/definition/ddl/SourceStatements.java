@@ -307,8 +307,9 @@ public final class SourceStatements {
         if (existing == null) {
             // Otherwise the mirrored table has another name.
             if (editor.getBindings()
-                    .findTableIds(name, editor.getCatalog().sources().keySet())
-                    .isEmpty()) {
+                            .findTableIds(name, editor.getCatalog().sources().keySet())
+                            .isEmpty()
+                    && editor.getBindings().findDroppedSourceTableId(name) == 0) {
                 notices.accept("created table "
                         + createPublishedTable(editor, published, isStaged)
                                 .schema()

@@ -38,6 +38,73 @@ class SourceFailureTest extends MirrorTestBase {
     }
 
     @Test
+    void viewKeepsItsColumnAndLabelOnAServerFromTheSameImage() throws Exception {
+        String schema = """
+                CREATE TYPE status AS ENUM (%s); CREATE TABLE item (id int PRIMARY KEY, status status, %s name text, iban text);
+                INSERT INTO item (id, status, name, iban) VALUES (1, 'open', 'a', 'x'), (2, 'paid', 'b', 'y')""";
+        try (TestPostgres server = new TestPostgres();
+                TestPostgres clone = server.createClone()) {
+            Shard original = Shard.create(server, "moved");
+            original.execute(schema.formatted("'open', 'paid'", "fax text,"), "ALTER TABLE item DROP fax");
+            cluster.execute(original.formatCreateSource());
+            assertEqualAfterLoad(original, "TABLE item");
+            cluster.execute("CREATE VIEW report AS SELECT name FROM item WHERE status = 'paid'");
+            Shard moved = Shard.create(clone, "moved");
+            moved.execute(schema.formatted("'paid', 'open'", ""));
+            for (Shard each : List.of(original, moved)) {
+                each.execute("ALTER TYPE status RENAME VALUE 'paid' TO 'settled'");
+            }
+            assertEqualAfterLoad(original, "TABLE item");
+
+            cluster.execute("ALTER SOURCE moved CONNECTION '%s' RELOAD".formatted(moved.formatUrl()));
+            for (String ddl :
+                    List.of("ALTER TABLE item ADD note text", "ALTER TYPE status RENAME VALUE 'settled' TO 'closed'")) {
+                moved.execute(ddl);
+                waitUntilEqual(moved, "TABLE item");
+                assertThat(queryMirror(moved, "TABLE report")).containsExactly("b");
+            }
+        }
+    }
+
+    @Test
+    void enumValueThatTakesTheOidOfALostOneIsNoRename() throws Exception {
+        TestPostgres server = startMirroring(TestPostgres.NEWEST_VERSION);
+        shard.execute("CREATE TYPE status AS ENUM ('open'); ALTER TABLE item ADD status status");
+        server.saveCopy();
+        shard.execute("ALTER TYPE status ADD VALUE 'paid'", "UPDATE item SET status = 'paid'");
+        assertEqualAfterLoad(shard, "TABLE item");
+        cluster.execute("CREATE VIEW report AS SELECT id FROM item WHERE status = 'paid'");
+        server.restoreCopy();
+        shard.execute("ALTER TYPE status ADD VALUE 'void'", "UPDATE item SET status = 'void'");
+        cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
+        waitUntilEqual(shard, "TABLE item");
+        assertThatThrownBy(() -> queryMirror(shard, "TABLE report")).hasMessageContaining("paid");
+    }
+
+    @Test
+    void keptDdlOfALaterTransactionDoesNotProveALostColumn() throws Exception {
+        TestPostgres server = startMirroring(TestPostgres.NEWEST_VERSION);
+        try (Connection migration = shard.connect()) {
+            Sql.execute(migration, "BEGIN; ALTER TABLE item ADD rating int DEFAULT 5");
+            shard.execute("CREATE TABLE other (id int PRIMARY KEY)");
+            try (TestPostgres standby = server.createStandby()) {
+                standby.promote();
+                Sql.execute(migration, "COMMIT");
+                assertEqualAfterLoad(shard, "SELECT rating FROM item UNION ALL TABLE other");
+                cluster.execute("CREATE VIEW report AS SELECT id, rating FROM item");
+                Shard promoted = new Shard(standby.getPort(), shard.name());
+                promoted.execute(
+                        "ALTER TABLE item ADD salary int DEFAULT 90000", "ALTER TABLE item RENAME id TO item_id");
+                cluster.execute("ALTER SOURCE %s CONNECTION '%s' RELOAD".formatted(shard.name(), promoted.formatUrl()));
+                waitUntilEqual(promoted, "SELECT item_id, salary FROM item");
+                assertThatThrownBy(() -> queryMirror(promoted, "SELECT rating FROM report"))
+                        .hasMessageContaining("dropped");
+                assertThat(queryMirror(promoted, "SELECT id FROM report")).containsExactly("1");
+            }
+        }
+    }
+
+    @Test
     void columnThatTakesTheNumberOfALostOneIsNoRename() throws Exception {
         TestPostgres server = startMirroring(TestPostgres.NEWEST_VERSION);
         server.saveCopy();

@@ -1,13 +1,21 @@
 package io.livemirror.connector.postgres.schema;
 
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.XidSnapshot;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -19,23 +27,81 @@ public final class DivergedMappings {
     /** Above every {@code attnum}. */
     private static final int FORGOTTEN_NUMBER_OFFSET = 1600;
 
-    private DivergedMappings() {}
+    private final Map<String, TableMapping> mappings;
+    private final Map<Integer, PublishedTable> tablesByOid;
 
-    /** Renumbers each table and column that has lost its name in {@code publication}, unless the server has its history. */
-    public static void forgetUnprovenNumbers(Map<String, TableMapping> mappings, Publication publication) {
-        Map<Integer, PublishedTable> tablesByOid = AffectedTables.mapTablesByOid(publication);
-        Set<Integer> keptXids = new HashSet<>();
+    /** The transactions of the saved {@code pg_attribute} rows that the server still has. */
+    private final Set<Integer> keptXids = new HashSet<>();
+
+    /** The highest OID of a table or an enum value that the server still has. It cannot have reused a lower one. */
+    private long maxKeptOid;
+
+    private boolean keepsPublication;
+
+    /** The {@code xmin} of each column that has kept it under another name, which a rename would not have. */
+    private final Set<Integer> reusedXids = new HashSet<>();
+
+    public DivergedMappings(Map<String, TableMapping> mappings, Publication publication) {
+        this.mappings = mappings;
+        tablesByOid = AffectedTables.mapTablesByOid(publication);
+        for (TableMapping mapping : mappings.values()) {
+            PublishedTable current = tablesByOid.get(mapping.source().oid());
+            if (current != null) {
+                compareTables(mapping.source(), current);
+            }
+        }
+    }
+
+    private void compareTables(PublishedTable old, PublishedTable current) {
+        keepsPublication |= old.membership().equals(current.membership());
+        for (PublishedColumn column : old.columns()) {
+            PublishedColumn kept = current.findColumn(column.number());
+            if (kept != null
+                    && keepsName(column, current)
+                    && kept.typeOid() == column.typeOid()
+                    && kept.rowVersion().equals(column.rowVersion())) {
+                keptXids.add(parseXid(column));
+                maxKeptOid = Math.max(maxKeptOid, Integer.toUnsignedLong(old.oid()));
+            }
+            maxKeptOid = column.enumLabels().stream()
+                    .filter(entry -> kept != null && kept.enumLabels().contains(entry))
+                    .mapToLong(DivergedMappings::parseLabelOid)
+                    .reduce(maxKeptOid, Math::max);
+            if (kept != null && !keepsName(column, current) && kept.rowVersion().equals(column.rowVersion())) {
+                reusedXids.add(parseXid(column));
+            }
+        }
+    }
+
+    /** Returns false for a database whose objects were created again, as from a dump. */
+    public boolean hasCommonHistory() {
+        return keepsPublication && !keptXids.isEmpty() && Collections.disjoint(keptXids, reusedXids);
+    }
+
+    /** Negates each enum value's OID that the server can have reused, so that no other label counts as its rename. */
+    public void forgetUnprovenLabels() {
+        UnaryOperator<PublishedColumn> converter = column -> column.withEnumLabels(column.enumLabels().stream()
+                .map(entry -> parseLabelOid(entry) > maxKeptOid ? "-" + entry : entry)
+                .toList());
+        mappings.replaceAll((_, mapping) -> mapping.withSource(
+                mapping.source().withColumns(mapping.source().oid(), converter), mapping.columnIds()));
+    }
+
+    /** Renumbers each table and column that has lost its name, unless the server has its history. */
+    public void forgetUnprovenNumbers(SourceConnection connection) throws SQLException {
+        Set<Integer> savedXids = new HashSet<>();
         Set<Integer> usedOids = new HashSet<>();
         Set<Long> memberOids = new HashSet<>();
         for (TableMapping mapping : mappings.values()) {
             usedOids.add(mapping.source().oid());
             memberOids.addAll(mapping.source().hierarchy().members().keySet());
-            PublishedTable current = tablesByOid.get(mapping.source().oid());
-            mapping.source().columns().stream()
-                    .filter(column -> current != null && current.columns().contains(column))
-                    .forEach(column -> keptXids.add(parseXid(column)));
+            mapping.source().columns().forEach(column -> savedXids.add(parseXid(column)));
         }
-        Predicate<PublishedColumn> isProven = column -> keptXids.stream().anyMatch(xid -> xid - parseXid(column) >= 0);
+        savedXids.removeAll(keptXids);
+        // A kept row of a later transaction shows only that the id is not reused. A lost commit counts as aborted.
+        Set<Integer> abortedXids = XidSnapshot.readAbortedXids(connection, savedXids);
+        Predicate<PublishedColumn> isProven = column -> !abortedXids.contains(parseXid(column))
+                && keptXids.stream().anyMatch(xid -> xid - parseXid(column) >= 0);
         Iterator<Integer> unusedOids = IntStream.iterate(1, oid -> oid + 1)
                 .filter(oid -> !usedOids.contains(oid))
                 .iterator();
@@ -57,9 +123,33 @@ public final class DivergedMappings {
         });
     }
 
+    /** Gives the catalog's column numbers of the source those that {@link #forgetUnprovenNumbers} has left in the mappings. */
+    public void renumberMovedColumns(CatalogEditor editor, int sourceId) {
+        for (TableMapping mapping : mappings.values()) {
+            TableOrigin.Builder origin =
+                    new TableOrigin.Builder(editor.getBindings().getOrigin(mapping.tableId()), editor.getCatalog());
+            Map<Integer, Integer> movedIds = new HashMap<>();
+            origin.movedColumnIds
+                    .getOrDefault(sourceId, Map.of())
+                    .forEach((number, columnId) -> movedIds.put(
+                            mapping.columnIds().containsKey(number + FORGOTTEN_NUMBER_OFFSET)
+                                    ? number + FORGOTTEN_NUMBER_OFFSET
+                                    : number,
+                            columnId));
+            if (!movedIds.isEmpty()) {
+                origin.movedColumnIds.put(sourceId, Map.copyOf(movedIds));
+                editor.putOrigin(mapping.tableId(), origin.build());
+            }
+        }
+    }
+
     private static boolean keepsName(PublishedColumn old, PublishedTable current) {
         PublishedColumn column = current.findColumn(old.number());
         return column != null && column.name().equals(old.name());
+    }
+
+    private static long parseLabelOid(String entry) {
+        return Long.parseLong(entry.split(":", 2)[0]);
     }
 
     private static int parseXid(PublishedColumn column) {

@@ -44,6 +44,11 @@ final class MirroredTable {
         oldBinding = origin.bindings.getOrDefault(sourceId, TableBinding.NONE);
         releasedColumnIds.addAll(oldBinding.releasedColumnIds());
         oldBinding.columns().forEach(column -> releasedColumnIds.add(column.columnId()));
+        if (origin.createdStaged && !isStaged(sourceId) && catalog.features().hasLevel2()) {
+            definition.schema().columns().stream()
+                    .filter(column -> oldBinding.findColumn(column.id()) == null)
+                    .forEach(column -> origin.outdatedTypeColumnIds.add(column.id()));
+        }
         origin.createdStaged &= isStaged(sourceId);
     }
 
@@ -220,6 +225,7 @@ final class MirroredTable {
                 .entrySet()
                 .removeIf(entry -> findColumn(entry.getKey()) == null
                         || entry.getValue().sourceIds().containsAll(followedIds));
+        origin.outdatedTypeColumnIds.removeIf(columnId -> findColumn(columnId) == null);
         origin.sourceColumnNames.keySet().removeIf(columnId -> findColumn(columnId) == null);
         Set<Integer> columnIds =
                 editor.getColumns().stream().map(ColumnSchema::id).collect(Collectors.toSet());

@@ -66,9 +66,14 @@ final class NameSuccession {
         boolean isAliased = !mirrored.origin.formerNames.contains(mirroredName)
                 && mirrored.origin.bindings.values().stream()
                         .noneMatch(binding -> binding.name().equals(mirroredName));
+        boolean hasOutdatedName = mirrored.origin.droppedSourceNames.contains(mirroredName)
+                && mirrored.origin.formerNames.contains(mirroredName);
+        if (isActive(base.sources().get(sourceId))) {
+            mirrored.origin.droppedSourceNames.clear();
+        }
         boolean isMoved = mirrored.isAlterable()
-                && !oldName.equals(name)
-                && oldName.equals(mirroredName)
+                && !mirroredName.equals(name)
+                && (oldName.equals(mirroredName) || hasOutdatedName)
                 && base.findTable(table.schemaName(), table.name()) == null
                 && base.findView(table.schemaName(), table.name()) == null;
         if (isRenamed) {
@@ -104,7 +109,11 @@ final class NameSuccession {
             editor.addSchema(table.schemaName());
         }
         if (released != null && base.features().hasLevel2() && (inherited == null || !isReverted(inherited))) {
-            names.put(mirrored.oldBinding.name(), released);
+            names.put(
+                    released.isAliased()
+                            ? mirrored.oldBinding.name()
+                            : BindingRegistry.formatName(mirrored.definition.schema()),
+                    released);
         }
         if (reusesName && isActive(base.sources().get(sourceId))) {
             names.remove(table.formatName());

@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.ReleasedName;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
@@ -117,7 +118,48 @@ public final class PublicationReconciler {
     /** Returns the results by the tables' names on the source. The source must remove its rows of any other mirrored table. */
     public static Map<String, Result> reconcileTables(Input input, CatalogEditor editor) {
         PushedBindings.recordBindings(input, editor);
+        removeStagedNamesakes(input, editor);
         return new PublicationReconciler(input, editor).reconcile();
+    }
+
+    /** A table that only staged sources have must not keep an active source's table from its new name. They load that one instead. */
+    private static void removeStagedNamesakes(Input input, CatalogEditor editor) {
+        Catalog catalog = editor.getCatalog();
+        SourceDefinition source = catalog.sources().get(input.sourceId);
+        if (source == null || source.staged()) {
+            return;
+        }
+        Map<Integer, PublishedTable> tablesByOid = AffectedTables.mapTablesByOid(input.publication);
+        input.mappings.forEach((name, mapping) -> {
+            PublishedTable table = tablesByOid.get(mapping.source().oid());
+            TableDefinition mirrored = catalog.tables().get(mapping.tableId());
+            if (table == null
+                    || table.formatName().equals(name)
+                    || mirrored == null
+                    || !BindingRegistry.formatName(mirrored.schema()).equals(name)) {
+                return;
+            }
+            TableDefinition namesake = catalog.findTable(table.schemaName(), table.name());
+            int namesakeId = namesake == null ? 0 : namesake.schema().id();
+            TableOrigin staged = catalog.bindings().getOrigin(namesakeId);
+            if (staged.createdStaged()
+                    && !input.hasIrreplaceableRows.test(namesakeId)
+                    && TableReplacement.removeUnreferencedTable(editor, namesakeId)) {
+                TableOrigin.Builder origin =
+                        new TableOrigin.Builder(editor.getBindings().getOrigin(mapping.tableId()), catalog);
+                for (int stagedId : new TableOrigin.Builder(staged, catalog).bindings.keySet()) {
+                    SourceDefinition stagedSource =
+                            Objects.requireNonNull(catalog.sources().get(stagedId));
+                    if (stagedSource.origin() == null || stagedSource.finished()) {
+                        continue;
+                    }
+                    origin.validFromMicros.put(stagedId, TableOrigin.UNSEEN);
+                    origin.bindings.putIfAbsent(
+                            stagedId, new TableBinding(table.formatName(), List.of(), Set.of(), Set.of(), null, true));
+                }
+                editor.putOrigin(mapping.tableId(), origin.build());
+            }
+        });
     }
 
     private Map<String, Result> reconcile() {
@@ -251,6 +293,9 @@ public final class PublicationReconciler {
             findTableIds(table).values().forEach(tableId -> claimTable(table, tableId));
             claimTable(table, findNamesakeId(table));
         }
+        tables.stream()
+                .filter(table -> !tableIdsByOid.containsKey(table.oid()) && getPreviousTableId(table) == 0)
+                .forEach(table -> claimTable(table, base.bindings().findDroppedSourceTableId(table.formatName())));
     }
 
     private int findNamesakeId(PublishedTable table) {

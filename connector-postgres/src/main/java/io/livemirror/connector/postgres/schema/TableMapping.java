@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableId 0 if there is no mirrored table
  * @param columnIds the mirrored column for each {@code attnum}; one that the mirrored table lacks is not mirrored
  * @param layouts the shapes that the stream can still carry, oldest first; it can be behind the catalog
- * @param reloadCount the number of RELOAD TABLE statements that have been acted on
+ * @param reloadCount the number of RELOAD TABLE statements that have been acted on, plus the slot's generation
  * @param isLoaded whether the mirrored rows are complete
  * @param problem why the table cannot be loaded until a definition changes, or null
  * @param staleColumnIds the mirrored columns that this source does not fill, but in which its rows can have old values
@@ -125,6 +125,23 @@ public record TableMapping(
                 ambiguousXid);
     }
 
+    /** Returns the unloaded mapping for a slot that is {@code generationCount} generations later, which is no RELOAD TABLE. */
+    public TableMapping withNewSlot(int generationCount) {
+        return new TableMapping(
+                source,
+                tableId,
+                columnIds,
+                Layout.listCurrent(source),
+                reloadCount + generationCount,
+                false,
+                problem,
+                Set.of(),
+                List.of(),
+                List.of(),
+                wasMember,
+                0);
+    }
+
     public TableMapping withOid(int oid) {
         return withSource(source.withOid(oid), columnIds);
     }
@@ -136,7 +153,7 @@ public record TableMapping(
                         .collect(Collectors.toMap(entry -> numbers.applyAsInt(entry.getKey()), Map.Entry::getValue)));
     }
 
-    private TableMapping withSource(PublishedTable newSource, Map<Integer, Integer> newColumnIds) {
+    TableMapping withSource(PublishedTable newSource, Map<Integer, Integer> newColumnIds) {
         return new TableMapping(
                 newSource,
                 tableId,

@@ -104,6 +104,10 @@ final class TableReconciler {
                 typeProblem =
                         mirrored.isAlterable() ? mergeTextTypes(target.id()) : checkStagedType(column.type(), target);
             }
+            ColumnSchema followed = target == null ? null : mirrored.findColumn(target.id());
+            if (followed != null && mirrored.isAlterable() && hasSameText(column.type(), followed.type())) {
+                mirrored.origin.outdatedTypeColumnIds.remove(followed.id());
+            }
             if (target != null && typeProblem != null) {
                 typeProblems.put(target.id(), typeProblem);
                 if (problem == null && (keyColumnIds.contains(target.id()) || !mirrored.isAlterable())) {
@@ -283,8 +287,9 @@ final class TableReconciler {
         TableBinding.Column old = mirrored.oldBinding.findColumn(target.id());
         boolean fits = TypeWidening.isWidening(type, target.type());
         // A column that the sources have narrowed must follow if the wider type would print other values.
-        boolean isNarrowed = !mirrored.oldBinding.columns().isEmpty()
-                && (old == null || !old.type().equals(type))
+        boolean isChanged = !mirrored.oldBinding.columns().isEmpty()
+                && (old == null || !old.type().equals(type));
+        boolean isNarrowed = (isChanged || mirrored.origin.outdatedTypeColumnIds.contains(target.id()))
                 && !hasSameText(type, target.type());
         if (fits && !isNarrowed) {
             return null;

@@ -49,7 +49,7 @@ public record ConnectorContext(
     int getReloadCount(int tableId) {
         SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
         SourceOrigin origin = source == null ? null : source.origin();
-        // A reload of the source is a reload of each table.
+        // The stored mappings have this sum.
         return slot.generation() + (origin == null ? 0 : origin.reloadCounts().getOrDefault(tableId, 0));
     }
 

@@ -115,10 +115,17 @@ final class StreamOpener {
         Map<String, TableMapping> mappings = new TreeMap<>();
         if (state != null) {
             discardRows(state, saved.stateId());
-            state.tables().forEach((name, mapping) -> mappings.put(name, mapping.withLoaded(false)));
+            int generationCount = slot.generation() - state.identity().slotGeneration();
+            state.tables().forEach((name, mapping) -> mappings.put(name, mapping.withNewSlot(generationCount)));
         } else if (isStateLost) {
             saveReloadStart(saved.stateId());
         }
+        boolean hadSlot = state != null
+                && new ReplicationSlot(
+                                slot.ownerId(),
+                                slot.sourceId(),
+                                state.identity().slotGeneration())
+                        .isPresent(control);
         long startLsn;
         try (SourceConnection connection = connect(Purpose.BULK)) {
             slot.dropGenerations(connection, slot.generation() - 1);
@@ -128,8 +135,9 @@ final class StreamOpener {
         ServerIdentity newIdentity = ServerIdentity.read(replication, slot);
         if (state != null && !state.identity().systemId().equals(newIdentity.systemId())) {
             discardOids(mappings);
-        } else if (state != null && mayHaveLostDdl(replication, state, newIdentity, saved.offset(), savedMicros)) {
-            DivergedMappings.forgetUnprovenNumbers(mappings, reader.readPublication());
+        } else if (state != null
+                && mayHaveLostDdl(replication, state, newIdentity, saved.offset(), savedMicros, hadSlot)) {
+            forgetReusableNumbers(mappings, reader.readPublication());
         }
         state = new MappingState(newIdentity, mappings);
         SenderPosition position = new SenderPosition(startLsn, context.store().writeState(state, saved.stateId()));
@@ -139,15 +147,36 @@ final class StreamOpener {
         return new Start(startStream(replication, startLsn), position, state, state.identity(), reader);
     }
 
+    /** Removes the OIDs and column numbers that can now stand for other objects, from {@code mappings} and from the catalog. */
+    private void forgetReusableNumbers(Map<String, TableMapping> mappings, Publication publication)
+            throws SQLException {
+        DivergedMappings diverged = new DivergedMappings(mappings, publication);
+        // Servers from one machine image share their system identifier.
+        if (diverged.hasCommonHistory()) {
+            diverged.forgetUnprovenNumbers(control);
+            diverged.forgetUnprovenLabels();
+            context.catalogs().update(editor -> diverged.renumberMovedColumns(editor, context.sourceId()));
+        } else {
+            discardOids(mappings);
+        }
+    }
+
     /** Returns whether the server can lack DDL that {@code state} has. {@code savedMicros} is the watermark before the reload. */
     private boolean mayHaveLostDdl(
-            SourceConnection replication, MappingState state, ServerIdentity identity, long savedLsn, long savedMicros)
+            SourceConnection replication,
+            MappingState state,
+            ServerIdentity identity,
+            long savedLsn,
+            long savedMicros,
+            boolean hadSlot)
             throws SQLException {
         if (savedLsn == NO_LSN) {
             return true;
         }
         if (identity.timeline() == state.identity().timeline()) {
-            return ServerIdentity.readStartMicros(control) > savedMicros;
+            return !hadSlot
+                    || ServerIdentity.readStartMicros(control) > savedMicros
+                    || ReplicationSlot.parseLsn(control.queryText("SELECT pg_current_wal_lsn()")) < savedLsn;
         }
         Catalog catalog = context.catalogs().getCatalog();
         SnapshotGuard guard = new SnapshotGuard(context);

@@ -35,6 +35,11 @@ public record PublishedColumn(
                 newNumber, name, typeOid, typeModifier, type, missingValue, rowVersion, enumLabels, isComputed);
     }
 
+    public PublishedColumn withEnumLabels(List<String> labels) {
+        return new PublishedColumn(
+                number, name, typeOid, typeModifier, type, missingValue, rowVersion, labels, isComputed);
+    }
+
     public static RowShape createShape(List<PublishedColumn> columns) {
         return new RowShape(columns.stream()
                 .map(column -> new RowShape.Column(column.name, column.typeOid, column.typeModifier))

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -59,14 +60,16 @@ public record PublishedTable(
     }
 
     public PublishedTable withNumbers(int newOid, IntUnaryOperator columnNumbers) {
+        return withColumns(newOid, column -> column.withNumber(columnNumbers.applyAsInt(column.number())));
+    }
+
+    public PublishedTable withColumns(int newOid, UnaryOperator<PublishedColumn> converter) {
         return new PublishedTable(
                 newOid,
                 schemaName,
                 name,
                 isPartitioned,
-                columns.stream()
-                        .map(column -> column.withNumber(columnNumbers.applyAsInt(column.number())))
-                        .toList(),
+                columns.stream().map(converter).toList(),
                 keyNames,
                 keyProblem,
                 rowFilterOid,

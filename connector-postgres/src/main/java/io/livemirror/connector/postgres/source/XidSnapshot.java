@@ -11,6 +11,14 @@ public record XidSnapshot(int nextXid, Set<Integer> runningXids) {
         return parse(connection.queryText("SELECT pg_current_snapshot()"));
     }
 
+    /** Returns those of the past transactions {@code xids} that the server knows to have aborted. */
+    public static Set<Integer> readAbortedXids(SourceConnection connection, Set<Integer> xids) throws SQLException {
+        return Set.copyOf(connection.queryRows("""
+                SELECT xid FROM unnest(?::int4[]) xid, CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS int8) next_xid
+                WHERE pg_xact_status(greatest(next_xid - 1 - ((next_xid - 1 - xid) & 4294967295), 2)::text::xid8) = 'aborted'""", row -> row.getInt(1), (Object)
+                xids.stream().mapToInt(Integer::intValue).toArray()));
+    }
+
     /** Parses {@code xmin:xmax:xip,...}. */
     static XidSnapshot parse(String text) {
         String[] parts = text.split(":", -1);

@@ -1,0 +1,90 @@
+package io.livemirror.distribution.postgres;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mirrored table follows its remaining active sources when others are moved, dropped or only staged. */
+class SourceReplacementTest extends MirrorTestBase {
+    private static final String CREATE_ITEM =
+            "CREATE TABLE item (id int PRIMARY KEY, weight %s); INSERT INTO item VALUES (1, 7)";
+
+    @Test
+    void reloadFailsATableThatTheNewDatabaseLacks() throws Exception {
+        mirrorItem(shard, "int", false);
+        Shard moved = createShard();
+        moved.execute("CREATE TABLE other (id int PRIMARY KEY)");
+        cluster.execute("ALTER SOURCE %s CONNECTION '%s' RELOAD".formatted(shard.name(), moved.formatUrl()));
+        waitUntil(() -> queryMirror(shard, "TABLE other"));
+        assertTableFails(shard, "item", "no longer published");
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+        waitUntil(() -> assertThat(queryMirror(shard, "TABLE item")).isEmpty());
+    }
+
+    @Test
+    void tableLosesTheTypeOfADroppedSource() throws Exception {
+        Shard other = mirrorItem(createShard(), "numeric", false);
+        mirrorItem(shard, "int", false);
+        cluster.execute("DROP SOURCE " + other.name());
+        waitUntilEqual(shard, "SELECT weight / 2 FROM item");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tableLosesTheTypeOfAStagedSource(boolean isDropped) throws Exception {
+        cluster.execute(shard.formatCreateSource());
+        Shard staged = mirrorItem(createShard(), "numeric", true);
+        if (isDropped) {
+            cluster.execute("DROP SOURCE " + staged.name());
+        }
+        shard.execute(CREATE_ITEM.formatted("int"));
+        assertEqualAfterLoad(shard, "SELECT weight / 2 FROM item");
+    }
+
+    @Test
+    void tableLosesTheNameOfADroppedSourceButNotThatOfTheOperator() throws Exception {
+        Shard other = mirrorItem(createShard(), "int", false);
+        mirrorItem(shard, "int", true);
+        shard.execute("ALTER TABLE item RENAME TO article");
+        waitUntil(() -> queryMirror(shard, "TABLE item"));
+        waitUntil(() -> cluster.execute("ALTER SOURCE %s ACTIVATE".formatted(shard.name())));
+        cluster.execute("DROP SOURCE " + other.name());
+        waitUntilEqual(shard, "TABLE article");
+        cluster.execute("ALTER TABLE article RENAME TO item");
+        shard.execute("ALTER TABLE article ADD note text DEFAULT 'a'");
+        waitUntil(() -> assertThat(queryMirror(shard, "TABLE item")).containsExactly("1|7|a"));
+    }
+
+    @Test
+    void sourceThatIsCreatedAgainFillsTheRenamedTable() throws Exception {
+        mirrorItem(shard, "int", false);
+        cluster.execute("ALTER TABLE item DROP weight; ALTER TABLE item RENAME TO article");
+        cluster.execute("DROP SOURCE " + shard.name());
+        cluster.execute(shard.formatCreateSource());
+        waitUntil(() -> assertThat(queryMirror(shard, "TABLE article")).containsExactly("1"));
+        assertThat(cluster.queryRows(TABLE_NAMES_QUERY)).containsExactly("article");
+    }
+
+    @Test
+    void viewFollowsARenameToTheNameOfAStagedTable() throws Exception {
+        shard.execute("CREATE TABLE article (id int PRIMARY KEY, weight int); INSERT INTO article VALUES (2)");
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE article");
+        cluster.execute("CREATE VIEW report AS SELECT id FROM article");
+        Shard staged = mirrorItem(createShard(), "int", true);
+        shard.execute("ALTER TABLE article RENAME TO item");
+        assertEqualAfterLoad(shard, "TABLE item");
+        assertThat(queryMirror(shard, "TABLE report")).containsExactly("2");
+        assertEqualAfterLoad(staged, "TABLE item");
+    }
+
+    private static Shard mirrorItem(Shard source, String type, boolean isStaged) throws Exception {
+        source.execute(CREATE_ITEM.formatted(type));
+        cluster.execute(source.formatCreateSource() + " WITH (staged = %s)".formatted(isStaged));
+        assertEqualAfterLoad(source, "SELECT id FROM item");
+        return source;
+    }
+}
