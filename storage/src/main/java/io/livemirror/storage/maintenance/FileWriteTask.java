@@ -82,7 +82,11 @@ public final class FileWriteTask extends RowGroupReplacement {
         if (selections.stream().allMatch(selection -> selection.getRowCount() == 0)) {
             return false;
         }
-        FileData.writeFile(output, chooseSchema(selections), table.getSymbolsByColumnId(), selections);
+        try {
+            FileData.writeFile(output, chooseSchema(selections), table.getSymbolsByColumnId(), selections);
+        } finally {
+            context.budget().getSymbolBudget().recordWrite(table.getSymbolsByColumnId());
+        }
         return true;
     }
 

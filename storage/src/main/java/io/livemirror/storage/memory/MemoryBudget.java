@@ -9,6 +9,8 @@ public final class MemoryBudget implements AutoCloseable {
     private static final int HISTORY_LIMIT_DIVISOR = 8;
     /** The replaced row groups that pins keep may take this fraction of the heap, and of twice the limit. */
     private static final int RETIRED_LIMIT_DIVISOR = 8;
+    /** The tables' symbols may take this fraction of that. */
+    private static final int SYMBOL_LIMIT_DIVISOR = 8;
     /** The incomplete blocks of write buffers are on the heap, and with large values they are nearly all of a buffer. */
     private static final int BUFFER_HEAP_LIMIT_DIVISOR = 5;
 
@@ -30,6 +32,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final long historyLimitBytes;
     private final long retiredLimitBytes;
     private final MetadataBudget metadata;
+    private final SymbolBudget symbols;
     private final PagePool pages;
     private final BufferPool bufferPool;
     private final MemoryAccount bufferAccount;
@@ -72,11 +75,16 @@ public final class MemoryBudget implements AutoCloseable {
         recordAccount = new MemoryAccount(pages);
         retiredAccount = new MemoryAccount(pages);
         retiredLimitBytes = Math.min(2 * limitBytes, Runtime.getRuntime().maxMemory()) / RETIRED_LIMIT_DIVISOR;
+        symbols = new SymbolBudget(retiredLimitBytes / SYMBOL_LIMIT_DIVISOR);
         bufferPool = new BufferPool(limitBytes, this::computeBufferPoolBytes);
     }
 
     public MetadataBudget getMetadataBudget() {
         return metadata;
+    }
+
+    public SymbolBudget getSymbolBudget() {
+        return symbols;
     }
 
     public MemoryAccount getBufferAccount() {

@@ -53,6 +53,8 @@ final class LargeRowWriter {
                     FileData.openLocally(context.objects(), output, "large row of sourceId=" + context.sourceId()));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write a row of %d bytes to the local disk".formatted(byteCount), e);
+        } finally {
+            context.budget().getSymbolBudget().recordWrite(table.getSymbolsByColumnId());
         }
     }
 
