@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A source reloads 20 small tables 250,000 times while another is silent. It must stay readable, also after a restart (P1, P70, P74).
 
-Each load begins and ends in one transaction. --control truncates the tables instead.
+Each load begins and ends in one transaction, or with --separate in two. --control truncates the tables instead.
 """
 
+import sys
 import time
 
 from stress_support import IS_CONTROL
@@ -23,9 +24,12 @@ def main() -> tuple[bool, str]:
         operations = ("truncate",) if IS_CONTROL else ("load_begin", "load_end")
         changes = [{"op": operation, "table": f"t{index}"} for index in range(TABLE_COUNT) for operation in operations]
 
+        def select_changes(sequence: int) -> list[dict]:
+            return changes[sequence % 2::2] if "--separate" in sys.argv else changes
+
         def send_reloads() -> None:
             for sequence in range(2, TRANSACTION_COUNT + 2):
-                active.ingest.send(encode_transaction(sequence, active.advance_clock(), changes))
+                active.ingest.send(encode_transaction(sequence, active.advance_clock(), select_changes(sequence)))
             active.ingest.send(encode_heartbeat(active.clock))
 
         def describe_nodes() -> str:

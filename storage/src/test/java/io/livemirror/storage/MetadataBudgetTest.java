@@ -71,7 +71,7 @@ class MetadataBudgetTest extends ReplicaPairTest {
         }
         assertThat(budget.getUsedBytes()).isLessThan(rowCount / Byte.SIZE / 2);
 
-        try (MetadataReservation reservation = new MetadataReservation(budget, _ -> true, () -> false)) {
+        try (MetadataReservation reservation = new MetadataReservation(budget, _ -> true, _ -> false, () -> false)) {
             int batchRowCount = LIMIT_BYTES * 2 / 3 * Byte.SIZE;
             assertThat(reservation.tryReserve(1, new int[] {TABLE_ID}, batchRowCount))
                     .isFalse();
@@ -82,6 +82,23 @@ class MetadataBudgetTest extends ReplicaPairTest {
             assertThat(reservation.tryReserve(1, new int[] {TABLE_ID}, batchRowCount))
                     .isTrue();
         }
+    }
+
+    @Test
+    void stateChangesAboveTheHorizonDelayBatchesWithoutRows() {
+        for (int index = 0; index < 100; index++) {
+            source.commitChanges(() -> source.beginLoad(TABLE_ID));
+            source.commitChanges(() -> source.endLoad(TABLE_ID));
+        }
+        replica.finishWork(Duration.ofSeconds(1));
+        MetadataReservation reservation = replica.getStore().getMetadataReservation();
+        assertThat(reservation.tryReserve(1, new int[] {TABLE_ID}, 0)).isFalse();
+        assertThat(reservation.tryReserve(1, new int[0], 0)).isTrue();
+
+        replica.getStore().advanceHorizon(replica.getStore().getWatermark());
+        replica.finishWork(Duration.ofSeconds(1));
+
+        assertThat(reservation.tryReserve(1, new int[] {TABLE_ID}, 1)).isTrue();
     }
 
     @Test

@@ -87,6 +87,27 @@ class RepeatedRemovalTest extends ReplicaPairTest {
         assertThat(pair.follower.getStore().getAnomalyCount()).isZero();
     }
 
+    @Test
+    void listingsDoNotGrowWithReloadsInsideTransactions() throws IOException {
+        pair.replicas.forEach(replica -> replica.getStore().enableFeatureLevel2());
+        List<Long> timestamps = IntStream.range(0, 2000)
+                .mapToObj(key -> pair.commitChanges(() -> {
+                    source.beginLoad(TABLE_ID);
+                    if (key % 2 == 0) {
+                        source.insertRow(TABLE_ID, ReplicaPair.createRow(key, "created"));
+                    }
+                    source.endLoad(TABLE_ID);
+                }))
+                .toList();
+        pair.commitCheckpoint();
+        pair.follower.restartStore();
+        pair.finishWork(Duration.ZERO);
+
+        assertThat(pair.objectStore.get(pair.objectStore.listKeys(".listing").getLast()).length)
+                .isLessThan(5000);
+        IntStream.range(0, 20).forEach(index -> pair.assertSnapshot(timestamps.get(index * 101)));
+    }
+
     private List<Long> refillTable(int transactionCount) {
         return IntStream.range(0, transactionCount)
                 .mapToObj(key -> pair.commitChanges(() -> {

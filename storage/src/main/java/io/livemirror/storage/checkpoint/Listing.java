@@ -51,7 +51,7 @@ record Listing(List<Entry> tables) {
             List<RangeObject> runs,
             List<RangeObject> removed,
             @Nullable ObjectName corruptObject) {
-        /** About the size of an entry without objects, and of each object or column in it. */
+        /** About the size of an entry without objects, and of each object, column or further epoch in it. */
         static final int ITEM_BYTES = 120;
 
         Entry {
@@ -65,7 +65,7 @@ record Listing(List<Entry> tables) {
 
         long estimateBytes() {
             int columnCount = schema == null ? 0 : schema.columns().size();
-            return ITEM_BYTES * (1L + columnCount + files.size() + runs.size() + removed.size());
+            return ITEM_BYTES * ((long) epochs.size() + columnCount + files.size() + runs.size() + removed.size());
         }
     }
 }

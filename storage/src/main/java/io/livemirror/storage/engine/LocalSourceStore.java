@@ -50,6 +50,8 @@ final class LocalSourceStore implements SourceStore {
     /** A source whose watermark is further above the horizon does not hold it back. */
     private static final long MAX_HORIZON_DISTANCE_MICROS = TimeUnit.SECONDS.toMicros(10);
 
+    private static final int MAX_UNRESERVED_EPOCH_COUNT = 16;
+
     private final SourceContext context;
     private final StoreListener listener;
     private final SourceTables tables;
@@ -82,6 +84,7 @@ final class LocalSourceStore implements SourceStore {
         reservation = new MetadataReservation(
                 context.budget().getMetadataBudget(),
                 tableId -> tables.findTable(tableId) != null,
+                this::hasManyEpochs,
                 this::isAheadOfHorizon);
         role = new UploaderRole(context.snapshots(), deferredChanges::coversUnreadableTables);
         this.diskActivity = diskActivity;
@@ -373,6 +376,11 @@ final class LocalSourceStore implements SourceStore {
 
     private boolean isAheadOfHorizon() {
         return getWatermark() > getHorizon() + MAX_HORIZON_DISTANCE_MICROS;
+    }
+
+    private boolean hasManyEpochs(int tableId) {
+        TableStore table = tables.findTable(tableId);
+        return table != null && table.getVersion().epochs().size() > MAX_UNRESERVED_EPOCH_COUNT;
     }
 
     @Override

@@ -15,6 +15,8 @@ public final class MetadataBudget {
     public static final int TABLE_BYTES = 4 << 10;
     /** The objects of a row group and of its open file. */
     public static final int ROW_GROUP_BYTES = 2 << 10;
+    /** A truncation or a change of state above the horizon, with its copies in the listings that a restore decodes at once. */
+    public static final int EPOCH_BYTES = 1 << 10;
 
     /** Reservations leave this fraction of the limit to the batches that are saved before all members learn of a refusal. */
     private static final int RESERVATION_MARGIN_DIVISOR = 8;

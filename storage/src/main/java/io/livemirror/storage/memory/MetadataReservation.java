@@ -11,6 +11,7 @@ import org.agrona.collections.IntHashSet;
 public final class MetadataReservation implements AutoCloseable {
     private final MetadataBudget budget;
     private final IntPredicate hasTableStore;
+    private final IntPredicate hasManyEpochs;
     private final BooleanSupplier isAheadOfHorizon;
     private final Queue<Entry> entries = new ArrayDeque<>();
     /** The fragments of a large transaction write the same tables, which count once. */
@@ -20,9 +21,14 @@ public final class MetadataReservation implements AutoCloseable {
 
     private record Entry(long logIndex, long byteCount, IntArrayList tableIds) {}
 
-    public MetadataReservation(MetadataBudget budget, IntPredicate hasTableStore, BooleanSupplier isAheadOfHorizon) {
+    public MetadataReservation(
+            MetadataBudget budget,
+            IntPredicate hasTableStore,
+            IntPredicate hasManyEpochs,
+            BooleanSupplier isAheadOfHorizon) {
         this.budget = budget;
         this.hasTableStore = hasTableStore;
+        this.hasManyEpochs = hasManyEpochs;
         this.isAheadOfHorizon = isAheadOfHorizon;
     }
 
@@ -31,6 +37,8 @@ public final class MetadataReservation implements AutoCloseable {
         long byteCount = Math.ceilDiv(rowCount, Byte.SIZE);
         IntArrayList addedIds = new IntArrayList();
         for (int tableId : tableIds) {
+            // Otherwise a batch without rows is always admitted, because it can free memory.
+            byteCount += rowCount == 0 && hasManyEpochs.test(tableId) ? MetadataBudget.EPOCH_BYTES : 0;
             int tableBytes = (hasTableStore.test(tableId) ? 0 : MetadataBudget.TABLE_BYTES)
                     + (rowCount == 0 ? 0 : MetadataBudget.ROW_GROUP_BYTES);
             if (tableBytes > 0 && !reservedTableIds.contains(tableId)) {

@@ -19,6 +19,13 @@ public record TableEpoch(long timestamp, long floorRowId, boolean loading, boole
         return missingData && timestamp == Long.MIN_VALUE;
     }
 
+    public boolean hasSameState(TableEpoch other) {
+        return floorRowId == other.floorRowId
+                && loading == other.loading
+                && missingData == other.missingData
+                && isUnreadable() == other.isUnreadable();
+    }
+
     public TableState getState() {
         return missingData ? TableState.MISSING_DATA : loading ? TableState.LOADING : TableState.READY;
     }

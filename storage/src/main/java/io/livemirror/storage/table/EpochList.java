@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * epoch, and none expires while the horizon stands still. Only the replay thread creates successors.
  */
 final class EpochList extends AbstractList<TableEpoch> implements RandomAccess {
-    /** The elements from {@link #lastIndex} on are null or belong to successors. */
+    /** The elements from {@link #lastIndex} on are null or belong to other versions. */
     private final @Nullable TableEpoch[] earlierEpochs;
 
     private final int lastIndex;
@@ -31,13 +31,15 @@ final class EpochList extends AbstractList<TableEpoch> implements RandomAccess {
                 : new EpochList(epochs.subList(0, lastIndex).toArray(TableEpoch[]::new), lastIndex, epochs.getLast());
     }
 
-    /** Returns a list that ends with {@code epoch}, which replaces a last one with the same timestamp and floor. */
-    EpochList appendEpoch(TableEpoch epoch) {
+    /** Returns a list that ends with {@code epoch}, which replaces a last one with the same timestamp and floor. With {@code mergesEqualEpochs}, both are omitted if that leaves the table as the epoch before them has it. */
+    EpochList appendEpoch(TableEpoch epoch, boolean mergesEqualEpochs) {
         if (lastEpoch.timestamp() == epoch.timestamp() && lastEpoch.floorRowId() == epoch.floorRowId()) {
-            return new EpochList(earlierEpochs, lastIndex, epoch);
+            return mergesEqualEpochs && lastIndex > 0 && epoch.hasSameState(get(lastIndex - 1))
+                    ? new EpochList(earlierEpochs, lastIndex - 1, get(lastIndex - 1))
+                    : new EpochList(earlierEpochs, lastIndex, epoch);
         }
         @Nullable TableEpoch[] target = earlierEpochs;
-        if (lastIndex == target.length || target[lastIndex] != null) {
+        if (lastIndex == target.length || (target[lastIndex] != null && !lastEpoch.equals(target[lastIndex]))) {
             target = new TableEpoch[2 * lastIndex + 1];
             System.arraycopy(earlierEpochs, 0, target, 0, lastIndex);
         }

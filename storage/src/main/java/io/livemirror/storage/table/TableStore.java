@@ -95,6 +95,12 @@ public final class TableStore {
         }
     }
 
+    private void accountEpochs(long epochCount) {
+        if (!isClosed) {
+            context.budget().getMetadataBudget().addReservedBytes(epochCount * MetadataBudget.EPOCH_BYTES);
+        }
+    }
+
     private static long sumHeapBytes(List<RowGroup> groups) {
         long byteCount = 0;
         for (RowGroup group : groups) {
@@ -393,6 +399,7 @@ public final class TableStore {
                 timeline,
                 changes,
                 previous.keyCoder()));
+        accountEpochs(epochs.size() - previous.epochs().size());
         for (IndexRun run : previous.runs()) {
             if (!runs.contains(run)) {
                 context.snapshots().getRetiredParts().retireRun(run, versionNumber);
@@ -526,7 +533,9 @@ public final class TableStore {
     }
 
     private void appendEpoch(TableEpoch epoch) {
-        setEpochs(EpochList.copyEpochs(version.epochs()).appendEpoch(epoch));
+        // The last epoch decides the next floor, on which a replica of release 0.3.0 must agree.
+        setEpochs(EpochList.copyEpochs(version.epochs())
+                .appendEpoch(epoch, context.hasFeatureLevel2().get()));
     }
 
     private long publishVersion(TableVersion next) {
@@ -546,6 +555,7 @@ public final class TableStore {
     /** Retires all parts. New pins must already be unable to see the table. */
     void close(long endVersionNumber) {
         accountMetadata(-metadataBytes);
+        accountEpochs(1 - version.epochs().size());
         isClosed = true;
         changes.cancelRequests();
         deadVersions.clearEntries();
