@@ -213,6 +213,7 @@ class DdlPositionTest extends MirrorTestBase {
             quoteCharacter = '`',
             value = {
                 "to_timestamp($1)::date::text; SET LOCAL TimeZone = 'America/Lima'; SELECT",
+                "extract(hour FROM to_timestamp($1 * 21600)) BETWEEN 9 AND 17; SET LOCAL TimeZone = 'Asia/Tokyo'; SELECT",
                 "($1 / 3::float8)::text; SET LOCAL extra_float_digits = -3; SELECT",
                 "$1 || current_setting('app.tenant', true); SET LOCAL app.tenant = 'east'; SELECT",
                 "$1::text; SELECT; CREATE OR REPLACE FUNCTION format_label(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT (-$1)::text'"

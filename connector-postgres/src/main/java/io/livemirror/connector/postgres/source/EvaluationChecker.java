@@ -67,7 +67,9 @@ public final class EvaluationChecker {
                     OR NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')),
             interpreted AS MATERIALIZED (
                 SELECT lower(f.body) AS body,
-                       p.prosqlbody IS NULL AND NOT EXISTS (SELECT FROM unnest(p.proconfig) s WHERE starts_with(s, 'search_path=')) AS uses_path
+                       p.prosqlbody IS NULL AND NOT EXISTS (SELECT FROM unnest(p.proconfig) s WHERE starts_with(s, 'search_path=')) AS uses_path,
+                       NOT EXISTS (SELECT FROM unnest(p.proconfig) s WHERE starts_with(s, 'TimeZone='))
+                           AND ('timestamptz'::regtype::oid = ANY (p.proargtypes::oid[]) OR f.body ~* 'timestamptz|with time zone|to_timestamp') AS has_instants
                 FROM examined JOIN function f USING (oid) JOIN pg_proc p USING (oid)
                 JOIN pg_language l ON l.oid = f.prolang AND l.lanname IN ('sql', 'plpgsql')),
             word AS MATERIALIZED (
@@ -89,8 +91,9 @@ public final class EvaluationChecker {
      * Tests for a name that a writer's search path can resolve to a user's object, while the connector's raises no error: an
      * overloaded one, or any under an exception handler. The deparsed expression cannot qualify the operator of CASE, NULLIF,
      * IS DISTINCT FROM or a row comparison. Trying another path would run the code of other roles.
+     * It also tests for a field of an instant in the session's time zone, on which the variants can agree by chance.
      */
-    private static final String SEARCH_PATH_QUERY = FUNCTION_TEXTS + """
+    private static final String WRITER_DEPENDENCE_QUERY = FUNCTION_TEXTS + """
             , object AS (
                 SELECT 'f' AS kind, oid, proname AS name FROM pg_proc
                 WHERE NOT EXISTS (SELECT FROM unnest(proargtypes::oid[]) type_oid WHERE type_oid >= 16384 AND type_oid NOT IN (TABLE used_type))
@@ -99,6 +102,9 @@ public final class EvaluationChecker {
             SELECT (EXISTS (
                 SELECT FROM word JOIN object o ON lower(o.name) = word.name WHERE uses_path AND (is_call OR kind <> 'f')
                 GROUP BY kind, o.name HAVING bool_or(o.oid >= 16384) AND bool_or(o.oid < 16384 OR tolerates_absence))
+            OR EXISTS (
+                SELECT FROM interpreted WHERE has_instants AND body !~ 'at\\s+time\\s+zone|timezone'
+                  AND body ~ '(extract|date_part)(?!\\W+epoch)|date_trunc(?![^()]*,[^()]*,)|to_char|(::|\\mas\\s)\\s*(date|time|timestamp)\\M(?!\\s+with\\M)')
             OR EXISTS (
                 SELECT FROM pg_attrdef WHERE adrelid = ?::int4::oid AND adnum = ?
                   AND adbin::text ~ '(DISTINCT|NULLIF)EXPR :opno \\d{5}|OPEXPR :opno \\d{5}[^}]*CASETESTEXPR|:opnos \\(o[ \\d]* \\d{5}')
@@ -135,7 +141,7 @@ public final class EvaluationChecker {
                         SESSION_STATE_PATTERN,
                         SESSION_STATE_PATTERN))
                 && !Boolean.parseBoolean(
-                        connection.queryText(SEARCH_PATH_QUERY, tableOid, columnNumber, tableOid, columnNumber));
+                        connection.queryText(WRITER_DEPENDENCE_QUERY, tableOid, columnNumber, tableOid, columnNumber));
     }
 
     /** Returns whether {@code query} has the same rows under other settings, in the open REPEATABLE READ transaction. */
