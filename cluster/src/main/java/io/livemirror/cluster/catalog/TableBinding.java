@@ -71,6 +71,14 @@ public record TableBinding(
         return new TableBinding(name, renamed, keyColumnIds, releasedColumnIds, problem, published);
     }
 
+    public TableBinding withColumnProblem(int columnId, String message) {
+        List<Column> changed = columns.stream()
+                .map(column ->
+                        column.columnId == columnId ? new Column(column.name, column.type, columnId, message) : column)
+                .toList();
+        return new TableBinding(name, changed, keyColumnIds, releasedColumnIds, problem, published);
+    }
+
     public TableBinding withoutProblem() {
         return new TableBinding(name, columns, keyColumnIds, releasedColumnIds, null, true);
     }

@@ -41,6 +41,39 @@ class ShardDifferenceTest extends TwoShardTestBase {
         assertEqualAfterLoad(shard, "TABLE item");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void localTimeOfALaterShardIsNotTakenForUtc(boolean isStaged) throws Exception {
+        executeOnShards(CREATE_ITEMS);
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        if (isStaged) {
+            cluster.execute(second.formatCreateSource() + " WITH (staged = true)");
+            assertEqualAfterLoad(second, "TABLE item");
+        }
+        String migration = "ALTER TABLE item ALTER at TYPE timestamptz USING at AT TIME ZONE 'Asia/Tokyo'";
+        shard.execute(migration);
+        assertEqualAfterLoad(shard, "TABLE item");
+        if (!isStaged) {
+            cluster.execute(second.formatCreateSource());
+        }
+        assertTableFails(second, "item", "time zone is unknown");
+        second.execute(migration);
+        assertAllEqualAfterLoad("TABLE item");
+    }
+
+    @Test
+    void localTimeOfAMigratedShardIsNotTakenForUtc() throws Exception {
+        mirrorShards(CREATE_ITEMS + "; ALTER TABLE item ALTER at TYPE timestamptz");
+        String migration = "ALTER TABLE item ALTER at TYPE timestamp USING at AT TIME ZONE 'Asia/Tokyo'";
+        shard.execute(migration);
+        assertAllEqualAfterLoad("SELECT id, note FROM item");
+        assertThatThrownBy(() -> queryShards("SELECT at FROM item")).hasMessageContaining("time zone is unknown");
+        second.execute(migration);
+        assertEqualAfterLoad(second, "TABLE item");
+        assertEqualAfterLoad(shard, "TABLE item");
+    }
+
     @Test
     void droppedValuesOfAFinishedSourceDoNotFillANewColumn() throws Exception {
         mirrorShards(CREATE_ITEMS);

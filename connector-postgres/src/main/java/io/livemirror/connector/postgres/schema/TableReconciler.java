@@ -42,6 +42,9 @@ final class TableReconciler {
     private static final DataType UNCONVERTED_TYPE =
             OpaqueType.createUnnamed("text that a pushed or finished source has stored in another form");
 
+    private static final String UNKNOWN_TIME_ZONE =
+            "is a timestamp here and a timestamptz on another source, so its time zone is unknown; run the same migration on the other sources, or theirs on this one";
+
     private final Input input;
     private final CatalogEditor catalog;
     private final PublishedTable table;
@@ -291,11 +294,22 @@ final class TableReconciler {
                 && (old == null || !old.type().equals(type));
         boolean isNarrowed = (isChanged || mirrored.origin.outdatedTypeColumnIds.contains(target.id()))
                 && !hasSameText(type, target.type());
+        if (addsLocalTimes(type, target, old)) {
+            return UNKNOWN_TIME_ZONE;
+        }
         if (fits && !isNarrowed) {
             return null;
         }
         if (hasUnknownTimeZone(column, target, previous)) {
-            return formatTypeProblem(type, target, tryReplacement(false));
+            if (hasActiveKind(target.id(), TypeKind.TIMESTAMP) || !mirrored.isAlterable()) {
+                return formatTypeProblem(type, target, tryReplacement(false));
+            }
+            mirrored.origin.bindings.replaceAll((_, binding) -> {
+                TableBinding.Column staged = binding.findColumn(target.id());
+                return staged != null && staged.type().kind() == TypeKind.TIMESTAMP
+                        ? binding.withColumnProblem(target.id(), UNKNOWN_TIME_ZONE)
+                        : binding;
+            });
         }
         if (!fits && mirrored.isAlterable() && mirrored.editor.canWidenColumn(target.name(), type)) {
             mirrored.editor.widenColumn(target.name(), type);
@@ -318,11 +332,21 @@ final class TableReconciler {
                 .formatted(type.formatName(), target.type().formatName(), remedy);
     }
 
+    /** Timestamps count as UTC beside another source's timestamptz only if they filled the column when it got that type. */
+    private boolean addsLocalTimes(DataType type, ColumnSchema target, TableBinding.@Nullable Column old) {
+        return type.kind() == TypeKind.TIMESTAMP
+                && target.type().kind() == TypeKind.TIMESTAMPTZ
+                && hasActiveKind(target.id(), TypeKind.TIMESTAMPTZ)
+                && (old == null || old.type().kind() != TypeKind.TIMESTAMP || UNKNOWN_TIME_ZONE.equals(old.problem()));
+    }
+
+    private boolean hasActiveKind(int columnId, TypeKind kind) {
+        return listActiveTypes(columnId).stream().anyMatch(type -> type.kind() == kind);
+    }
+
     /** Only a change to timestamptz without a rewrite shows that the timestamps which other shards still have are in UTC. */
     private boolean hasUnknownTimeZone(PublishedColumn column, ColumnSchema target, @Nullable TableMapping previous) {
-        if (column.type().kind() != TypeKind.TIMESTAMPTZ
-                || target.type().kind() != TypeKind.TIMESTAMP
-                || listActiveTypes(target.id()).stream().noneMatch(type -> type.kind() == TypeKind.TIMESTAMP)) {
+        if (column.type().kind() != TypeKind.TIMESTAMPTZ || target.type().kind() != TypeKind.TIMESTAMP) {
             return false;
         }
         PublishedColumn old = previous == null ? null : previous.source().findColumn(column.number());
