@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A three-way merge, which applies the changes from a base catalog to a node's catalog to the stored one. */
-final class DefinitionMerge {
+public final class DefinitionMerge {
     private static final Placement NO_PLACEMENT = new Placement(List.of(), List.of(), List.of(), 0);
 
     /** One history since the base. {@code changedIds} are the objects that it has created, altered or dropped. */
@@ -31,7 +31,7 @@ final class DefinitionMerge {
     }
 
     /** Describes the definitions that differ between two catalogs. */
-    static SortedSet<String> describeDifferences(Catalog first, Catalog second) {
+    public static SortedSet<String> describeDifferences(Catalog first, Catalog second) {
         SortedSet<String> descriptions = new TreeSet<>();
         SortedSet<Integer> changedIds = listChangedIds(first, second);
         for (Catalog catalog : List.of(first, second)) {
@@ -52,7 +52,10 @@ final class DefinitionMerge {
     /** Returns the stored catalog with the node's changes, or null if they drop data or conflict with the stored ones. */
     @Nullable
     Catalog mergeBranches() {
-        if (dependsOnChange(known, stored) || dependsOnChange(stored, known) || hasAmbiguousId() || dropsData()) {
+        if (dependsOnChange(known, stored)
+                || dependsOnChange(stored, known)
+                || hasAmbiguousId()
+                || dropsData(base, known.catalog)) {
             return null;
         }
         Catalog merged = applyChanges();
@@ -60,11 +63,10 @@ final class DefinitionMerge {
     }
 
     /** The running nodes may have saved rows since the fork, which an earlier DROP did not mean. */
-    private boolean dropsData() {
-        return !known.catalog.sources().keySet().containsAll(base.sources().keySet())
+    public static boolean dropsData(Catalog base, Catalog newer) {
+        return !newer.sources().keySet().containsAll(base.sources().keySet())
                 || base.tables().values().stream().anyMatch(table -> {
-                    TableDefinition current =
-                            known.catalog.tables().get(table.schema().id());
+                    TableDefinition current = newer.tables().get(table.schema().id());
                     return current == null
                             || table.schema().columns().stream()
                                     .anyMatch(column -> current.schema().findColumnIndex(column.id()) < 0);
@@ -158,7 +160,8 @@ final class DefinitionMerge {
                 role.scramVerifier(),
                 role.settings(),
                 role.grants().stream()
-                        .map(grant -> new Grant(grant.privilege(), mapId(grant.objectId()), grant.columnIds()))
+                        .map(grant -> new Grant(
+                                grant.privilege(), mapId(grant.objectId()), grant.columnIds(), grant.sourceId()))
                         .toList());
     }
 

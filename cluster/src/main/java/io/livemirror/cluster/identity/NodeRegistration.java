@@ -101,7 +101,9 @@ public final class NodeRegistration implements AutoCloseable {
             checkIncarnation(known, stored, nodeId, location);
             if (stored.version() < known.version()) {
                 CatalogStore.checkSameHistory(known, stored);
-                new StoreProbe(objectStore).writeRollback();
+                StoreProbe probe = new StoreProbe(objectStore);
+                LateArrival.checkDrops(known, localFile, stored, probe);
+                probe.writeRollback();
             }
         }
         for (long remainingCount = PROBE_TIMEOUT.dividedBy(StoreProbe.POLL_INTERVAL); ; remainingCount--) {
@@ -165,6 +167,7 @@ public final class NodeRegistration implements AutoCloseable {
         if (wasDrained) {
             probe.deleteDrain(nodeId);
         }
+        probe.writeStart(nodeId, catalogs.getCatalog().version());
         if (hasLoopbackAddress) {
             probe.writeProcess(nodeId, NetworkStack.readLocal());
         }

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +30,7 @@ record StoreProbe(ObjectStore objectStore) {
     private static final String KEY_PREFIX = "probes/";
     private static final String REQUEST_KEY = KEY_PREFIX + "request";
     private static final String ROLLBACK_KEY = KEY_PREFIX + "rollback";
+    static final String START_KEY_PREFIX = KEY_PREFIX + "start-";
     private static final String VERSION_PREFIX = "format_version=";
     private static final String HEADER = VERSION_PREFIX + "2\n";
 
@@ -114,6 +117,27 @@ record StoreProbe(ObjectStore objectStore) {
     boolean hasArrived(int nodeId, String copyId) throws IOException {
         Arrival arrival = findArrival(nodeId);
         return arrival != null && arrival.copyId.equals(copyId);
+    }
+
+    /** Records that {@code nodeId} starts now, with {@code catalogVersion}. */
+    void writeStart(int nodeId, long catalogVersion) throws IOException {
+        objectStore.delete(START_KEY_PREFIX + nodeId);
+        objectStore.putIfAbsent(
+                START_KEY_PREFIX + nodeId,
+                encodeFields(String.valueOf(catalogVersion), Instant.now().toString()));
+    }
+
+    /** Returns whether {@code nodeId} last started after {@code time}, with at most {@code maxCatalogVersion}. */
+    boolean hasStartedAfter(int nodeId, Instant time, long maxCatalogVersion) throws IOException {
+        String[] fields = readFields(START_KEY_PREFIX + nodeId, "", 2);
+        try {
+            return fields.length == 2
+                    && Long.parseLong(fields[0]) <= maxCatalogVersion
+                    && Instant.parse(fields[1]).isAfter(time);
+        } catch (NumberFormatException | DateTimeParseException _) {
+            // A damaged record does not rule it out.
+            return true;
+        }
     }
 
     void writeMount(int nodeId, String incarnationId, StoreLocation.Mount mount) throws IOException {

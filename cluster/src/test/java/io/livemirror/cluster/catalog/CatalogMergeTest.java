@@ -97,6 +97,16 @@ class CatalogMergeTest {
     }
 
     @Test
+    void pendingGrantKeepsItsSource() throws IOException {
+        Grant expected = new Grant(Grant.Privilege.PENDING_SELECT, findId(base, "t"), List.of(1), findId(base, "s"));
+        CatalogEditor known = new CatalogEditor(base);
+        known.putRole(base.findRole("r").withGrants(List.of(expected)));
+        updateStore("recover");
+
+        assertThat(mergeCatalog(known.build()).findRole("r").grants()).containsExactly(expected);
+    }
+
+    @Test
     void mergedChangesAreNotRepeatedByAnotherNode() throws IOException {
         Catalog older = applyScript(base, "role late");
         Catalog newer = applyScript(older, "grant late t");

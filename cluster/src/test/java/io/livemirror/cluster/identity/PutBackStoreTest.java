@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,36 @@ class PutBackStoreTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void dropIsNotRestoredAfterAMajorityHasRunWithoutIt(int startedCount) throws Exception {
+        startNode(1);
+        startNode(2);
+        CatalogService late = startNode(3);
+        Catalog expected = late.update(editor -> editor.createSource("shard", false, null));
+        MemoryObjectStore copy = copyStore();
+        late.update(editor -> editor.removeObject(expected.findSource("shard").id()));
+        Path localFile = directory.resolve("catalog-3");
+        // The file system's clock is coarse.
+        Files.setLastModifiedTime(localFile, FileTime.from(Instant.now()));
+        store = copy;
+        for (int nodeId = 1; nodeId <= startedCount; nodeId++) {
+            startNode(nodeId);
+        }
+
+        if (startedCount == 2) {
+            assertThatThrownBy(() -> NodeRegistration.openCatalog(store, localFile, 3, location))
+                    .hasMessageContainingAll("nodes [1, 2]", "source \"shard\"", "probes/start-");
+            assertThat(new CatalogService(store).getCatalog()).isEqualTo(expected);
+            store.delete("probes/start-1");
+            store.delete("probes/start-2");
+        }
+        assertThat(NodeRegistration.openCatalog(store, localFile, 3, location)
+                        .getCatalog()
+                        .sources())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
     @CsvSource({"a, 1, b, true", "a, 2, b, true", "a, 2, a, false", "a, 2, '', false", "'', 1, b, false"})
     void storeOnAnotherVolumeIsAClone(String previousId, String device, String volumeId, boolean isExpectedCopy)
             throws IOException {
@@ -139,10 +171,7 @@ class PutBackStoreTest {
     /** All nodes know one catalog version more than the copy, and node 3 another if {@code hasLateDdl}. */
     private void putBackStore(String storeName, boolean hasLateDdl) throws IOException {
         List<CatalogService> nodes = List.of(startNode(1), startNode(2), startNode(3));
-        MemoryObjectStore copy = new MemoryObjectStore();
-        for (String key : store.list("")) {
-            copy.put(key, MemorySegment.ofArray(store.get(key)));
-        }
+        MemoryObjectStore copy = copyStore();
         nodes.getLast().update(editor -> createRole(editor, "shared"));
         nodes.forEach(CatalogService::refresh);
         if (hasLateDdl) {
@@ -150,6 +179,14 @@ class PutBackStoreTest {
         }
         store = copy;
         location = new TestLocation(storeName, null, false);
+    }
+
+    private MemoryObjectStore copyStore() throws IOException {
+        MemoryObjectStore copy = new MemoryObjectStore();
+        for (String key : store.list("")) {
+            copy.put(key, MemorySegment.ofArray(store.get(key)));
+        }
+        return copy;
     }
 
     private CatalogService startMajority() throws Exception {
