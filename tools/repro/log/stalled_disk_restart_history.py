@@ -21,7 +21,9 @@ class StalledDiskRestartRun(DiskFaultRun):
 
     def fault_restart_beside_stall(self) -> None:
         cluster = self.cluster
-        stalled_id, restarted_id, third_id = self.random.sample(self.node_ids, 3)
+        # The leader must stay, because a stalled member cannot vote.
+        third_id = int(cluster.get_source_column(1, "shard_0", "leader_node_id") or 1)
+        stalled_id, restarted_id = self.random.sample([node_id for node_id in self.node_ids if node_id != third_id], 2)
         second_fault = self.random.choice(("pause_third", "power_loss_third", "power_loss_stalled", "power_loss_all"))
         self.disks[stalled_id].set_frozen(True)
         try:
