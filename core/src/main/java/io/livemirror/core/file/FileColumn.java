@@ -10,17 +10,15 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.BytesVector;
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all readers of one column of a data file share. The garbage collector may discard all of it. Thread-safe. */
 final class FileColumn {
-    private static final SoftReference<@Nullable Dictionary> NO_DICTIONARY = new SoftReference<>(null);
-    private static final SoftReference<@Nullable SymbolTable> NO_SYMBOLS = new SoftReference<>(null);
     private static final WeakReference<@Nullable BufferTable> NO_BUFFERS = new WeakReference<>(null);
 
     final CheckedFile file;
@@ -40,8 +38,8 @@ final class FileColumn {
     /** Negative until a reader has computed it. */
     volatile int maxByteLength = -1;
 
-    private volatile SoftReference<@Nullable Dictionary> dictionary = NO_DICTIONARY;
-    private volatile SoftReference<@Nullable SymbolTable> symbols = NO_SYMBOLS;
+    private volatile @Nullable CachedValue<Dictionary> dictionary;
+    private volatile @Nullable CachedValue<SymbolTable> symbols;
     /** The pool keeps the table reachable while it has one of its buffers. */
     private volatile WeakReference<@Nullable BufferTable> buffers = NO_BUFFERS;
 
@@ -94,6 +92,8 @@ final class FileColumn {
     }
 
     void releaseBuffers() {
+        Optional.ofNullable(dictionary).ifPresent(CachedValue::releaseValue);
+        Optional.ofNullable(symbols).ifPresent(CachedValue::releaseValue);
         BufferTable table = buffers.get();
         if (table != null) {
             table.markClosed();
@@ -102,7 +102,9 @@ final class FileColumn {
 
     /** Returns where the bytes start that a read of any value needs besides its block. They end with the directory. */
     long getMetadataOffset() {
-        return dictionary.get() == null && symbols.get() == null ? dictionaryExtent.offset() : directoryExtent.offset();
+        return findValue(dictionary) == null && findValue(symbols) == null
+                ? dictionaryExtent.offset()
+                : directoryExtent.offset();
     }
 
     String describeSlot(int index) {
@@ -112,23 +114,29 @@ final class FileColumn {
     }
 
     SymbolTable getSymbols() {
-        SymbolTable loaded = symbols.get();
+        SymbolTable loaded = findValue(symbols);
         if (loaded == null) {
             ByteBuffer content = readDictionary();
             decodeDictionary(content);
+            int byteCount = content.remaining();
             loaded = SymbolTable.readFrom(content);
-            symbols = new SoftReference<>(loaded);
+            symbols = CachedValue.cacheValue(loaded, byteCount);
         }
         return loaded;
     }
 
     Dictionary getDictionary() {
-        Dictionary loaded = dictionary.get();
+        Dictionary loaded = findValue(dictionary);
         if (loaded == null) {
             loaded = decodeDictionary(readDictionary());
-            dictionary = new SoftReference<>(loaded);
+            dictionary =
+                    CachedValue.cacheValue(loaded, loaded.values().data().length + 2L * Integer.BYTES * loaded.size());
         }
         return loaded;
+    }
+
+    private static <T> @Nullable T findValue(@Nullable CachedValue<T> cached) {
+        return cached == null ? null : cached.findValue();
     }
 
     private ByteBuffer readDictionary() {

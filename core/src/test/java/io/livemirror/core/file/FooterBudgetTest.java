@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.ConstantColumn;
+import io.livemirror.core.encoding.Dictionary;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.type.DataType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +52,40 @@ class FooterBudgetTest {
         assertThat(column.refersTo(null)).isTrue();
         files.forEach(DataFile::releaseBuffers);
         assertThat(budget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void dictionariesBeyondTheirBudgetAreFreedAndReadAgain() throws IOException {
+        int rowCount = 200;
+        byte[] value = "x".repeat(4000).getBytes(StandardCharsets.UTF_8);
+        List<ColumnSlice> slices = IntStream.range(0, rowCount / 2)
+                .mapToObj(index -> new ColumnSlice(
+                        ConstantColumn.ofBytes(DataType.TEXT, Arrays.copyOf(value, value.length - index), 2),
+                        new int[] {0, 1},
+                        2))
+                .toList();
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        DataFileWriter writer = new DataFileWriter(output, rowCount);
+        writer.writeColumn(1, DataType.TEXT, slices);
+        writer.finish();
+        MemorySegment content = MemorySegment.ofArray(output.toByteArray());
+        List<DataFile> files = Stream.generate(
+                        () -> DataFile.open(new CheckedFile(ReadableFile.wrapSegment(content), "text")))
+                .limit(2 * FooterBudget.SYSTEM.getLimitBytes() / content.byteSize())
+                .toList();
+
+        List<WeakReference<Dictionary>> dictionaries = files.stream()
+                .map(file -> new WeakReference<>(file.findColumn(1).getDictionary()))
+                .toList();
+        System.gc();
+
+        assertThat(dictionaries.stream()
+                        .filter(dictionary -> !dictionary.refersTo(null))
+                        .count())
+                .isBetween(1L, files.size() * 6L / 10);
+        assertThat(files.getFirst().findColumn(1).getDictionary().values().copyValue(0))
+                .isEqualTo(value);
+        files.forEach(DataFile::releaseBuffers);
     }
 
     private static byte[] writeFile() throws IOException {
