@@ -16,4 +16,4 @@ which the JDK lacks, and before 1947 in the zone `HST`, which is a fixed offset 
 
 **Test.** `SessionInputTest.abbreviationHasTheMeaningOfTheSessionZone`.
 
-**Cost.** A resource of 12 KB. During an upgrade, a node of 0.3.0 keeps the old meaning for the rows that it evaluates.
+**Cost.** A resource of 15 KB. During an upgrade, a node of 0.3.0 keeps the old meaning for the rows that it evaluates.

@@ -13,20 +13,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeZoneId of the creating session, or null if a release before 0.4.0 created the view
  * @param createdMicros the value of the constant {@code 'now'}
- * @param renamedLabels oldest first
+ * @param renamedLabels in the order in which the sources have last reached their definitions
  */
 public record ViewBinding(
         @Nullable String timeZoneId,
         long createdMicros,
         List<Reference> references,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RenamedLabel> renamedLabels) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RenamedLabel> renamedLabels,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RenamedType> renamedTypes) {
     public ViewBinding {
         references = List.copyOf(references);
         renamedLabels = List.copyOf(Objects.requireNonNullElse(renamedLabels, List.of()));
+        renamedTypes = List.copyOf(Objects.requireNonNullElse(renamedTypes, List.of()));
     }
 
     public ViewBinding(@Nullable String timeZoneId, long createdMicros, List<Reference> references) {
-        this(timeZoneId, createdMicros, references, List.of());
+        this(timeZoneId, createdMicros, references, List.of(), List.of());
     }
 
     /**
@@ -137,10 +139,14 @@ public record ViewBinding(
     }
 
     public ViewBinding withReferences(List<Reference> newReferences) {
-        return new ViewBinding(timeZoneId, createdMicros, newReferences, renamedLabels);
+        return new ViewBinding(timeZoneId, createdMicros, newReferences, renamedLabels, renamedTypes);
     }
 
     public ViewBinding withRenamedLabels(List<RenamedLabel> labels) {
-        return new ViewBinding(timeZoneId, createdMicros, references, labels);
+        return new ViewBinding(timeZoneId, createdMicros, references, labels, renamedTypes);
+    }
+
+    public ViewBinding withRenamedTypes(List<RenamedType> types) {
+        return new ViewBinding(timeZoneId, createdMicros, references, renamedLabels, types);
     }
 }

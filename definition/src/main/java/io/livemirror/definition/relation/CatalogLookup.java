@@ -5,10 +5,9 @@ import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.RenamedType;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.NamedType;
-import io.livemirror.core.type.TypeKind;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.binder.ViewExpansion;
@@ -45,6 +44,8 @@ public final class CatalogLookup implements RelationLookup {
     /** The definition of the only view that this lookup finds, or null if the catalog has those of all. */
     private final @Nullable ViewDefinition plannedView;
 
+    private final List<RenamedType> renamedTypes;
+
     @FunctionalInterface
     private interface NameResolver {
         @Nullable
@@ -62,14 +63,16 @@ public final class CatalogLookup implements RelationLookup {
     }
 
     private CatalogLookup(Catalog catalog, NameResolver resolver, IntFunction<RelationStatistics> statistics) {
-        this(catalog, resolver, statistics, null);
+        this(catalog, resolver, statistics, null, List.of());
     }
 
     private CatalogLookup(
             Catalog catalog,
             NameResolver resolver,
             IntFunction<RelationStatistics> statistics,
-            @Nullable ViewDefinition plannedView) {
+            @Nullable ViewDefinition plannedView,
+            List<RenamedType> renamedTypes) {
+        this.renamedTypes = renamedTypes;
         this.plannedView = plannedView;
         this.catalog = catalog;
         this.resolver = resolver;
@@ -159,7 +162,8 @@ public final class CatalogLookup implements RelationLookup {
     /** Plans a query for all columns of {@code view}, which need not be in {@code catalog}. */
     public static PlannedQuery planView(Catalog catalog, ViewDefinition view) {
         Relation relation = ViewBindings.createRelation(catalog, view);
-        return planSelect(SELECT_VIEW, new CatalogLookup(catalog, (_, _) -> relation, _ -> NO_STATISTICS, view));
+        return planSelect(
+                SELECT_VIEW, new CatalogLookup(catalog, (_, _) -> relation, _ -> NO_STATISTICS, view, List.of()));
     }
 
     @Override
@@ -170,20 +174,7 @@ public final class CatalogLookup implements RelationLookup {
     /** A name without a schema may be in any schema, so that it means the same in a view as in the session that created it. */
     @Override
     public @Nullable DataType findSourceType(@Nullable String schemaName, String name) {
-        List<DataType> matches = catalog.tables().values().stream()
-                .flatMap(table -> table.schema().columns().stream())
-                .map(column ->
-                        column.type().kind() == TypeKind.ARRAY ? column.type().getElementType() : column.type())
-                .filter(type -> type.details() instanceof NamedType named
-                        ? named.hasName(schemaName, name)
-                        : type.kind() == TypeKind.MONEY && name.equals("money"))
-                .distinct()
-                .toList();
-        if (matches.size() > 1) {
-            throw LivemirrorException.createUnsupported(
-                    "naming type \"" + name + "\", which has different definitions in the mirrored tables,");
-        }
-        return matches.isEmpty() ? null : matches.getFirst();
+        return SourceTypeResolver.findType(catalog, renamedTypes, schemaName, name);
     }
 
     @Override
@@ -198,7 +189,9 @@ public final class CatalogLookup implements RelationLookup {
                         ? createNameResolver(catalog, definition)
                         : (schemaName, name) ->
                                 ViewBindings.findRelation(catalog, definition, binding, schemaName, name),
-                statistics);
+                statistics,
+                null,
+                binding == null ? List.of() : binding.renamedTypes());
     }
 
     @Override

@@ -91,7 +91,7 @@ public final class LabelResolver {
 
     /**
      * Returns the label of {@code constant} in {@code type}, or null if it is ambiguous. A definition that {@code history} lacks,
-     * such as a new source's, has the newest of the constant's labels that it contains.
+     * such as a new source's, has the label of the last entry if it contains that.
      */
     public static @Nullable String findLabel(List<RenamedLabel> history, EnumType type, String constant) {
         String typeName = RenamedLabel.formatTypeName(type);
@@ -100,9 +100,8 @@ public final class LabelResolver {
             String entryLabel = entry.currentLabel();
             if (entry.matchesDefinition(type, constant)) {
                 return entryLabel;
-            } else if (entry.matchesConstant(typeName, constant)
-                    && (entryLabel == null || type.getLabels().contains(entryLabel))) {
-                label = entryLabel;
+            } else if (entry.matchesConstant(typeName, constant)) {
+                label = entryLabel == null || type.getLabels().contains(entryLabel) ? entryLabel : constant;
             }
         }
         return label;

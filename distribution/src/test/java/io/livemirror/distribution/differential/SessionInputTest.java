@@ -45,7 +45,8 @@ class SessionInputTest {
         "Europe/Minsk, MSK",
         "Asia/Seoul, KST",
         "Asia/Seoul, ART",
-        "Asia/Seoul, SGT"
+        "Asia/Seoul, SGT",
+        "Europe/London, BST"
     })
     void abbreviationHasTheMeaningOfTheSessionZone(String zone, String abbreviation) throws Exception {
         String sql = """
@@ -88,6 +89,9 @@ class SessionInputTest {
             "" | $1 IN (c_numeric, 2.5), nullif(id, $2), coalesce($3, c_date), ARRAY[id, $4], pg_typeof($1), pg_typeof($2), pg_typeof($3), pg_typeof($4) | '4', '4', '2027-01-06', '4'
             "" | c_ints[$1], c_jsonb[$2], id = ANY ($3), extract(year FROM c_date + $4::int), pg_typeof($1), pg_typeof($2), pg_typeof($3) | '1', 'a', '{4}', '0'
             "" | (SELECT count(*) OVER (ORDER BY id::int8 RANGE $1 PRECEDING)), pg_typeof($1) | '4'
+            "" | ntile($1) OVER (ORDER BY id) | '4'
+            "" | c_numeric BETWEEN $1 AND $1 + 1, pg_typeof($1) | '4'
+            "" | c_citext = $1 COLLATE "C", $2 COLLATE "C", $3 = ANY (ARRAY['a'::char(3)]) | 'ABC', 'a', 'a '
             """)
     void parameterHasPostgresType(String types, String outputs, String arguments) throws Exception {
         assertSameRows(

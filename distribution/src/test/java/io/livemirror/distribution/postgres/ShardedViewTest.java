@@ -172,6 +172,30 @@ class ShardedViewTest extends TwoShardTestBase {
     }
 
     @Test
+    void typeNameFollowsItsRenamedEnumUntilThatIsReplaced() throws Exception {
+        executeOnShards("""
+                CREATE TYPE plan AS ENUM ('free', 'pro'); CREATE TYPE tier AS ENUM ('gold');
+                CREATE TABLE account (id int PRIMARY KEY, plan plan, tier tier); INSERT INTO account VALUES (1, 'pro', 'gold')""");
+        assertAllEqualAfterLoad("TABLE account");
+        cluster.execute(
+                "CREATE VIEW labels AS SELECT DISTINCT enum_range(NULL::plan) AS plans, enum_range(NULL::tier) FROM account WHERE plan = 'pro'::plan");
+        for (String migration : List.of(
+                "ALTER TYPE plan RENAME TO tmp; ALTER TYPE tier RENAME TO plan; ALTER TYPE tmp RENAME TO tier",
+                "ALTER TYPE plan RENAME TO grade; ALTER TYPE tier RENAME TO plan",
+                "ALTER TYPE plan RENAME TO old_plan")) {
+            for (Shard source : shards) {
+                source.execute(migration);
+                assertEqualAfterLoad(source, "TABLE account");
+            }
+            assertThat(queryShards("TABLE labels")).as(migration).containsExactly("{free,pro}|{gold}");
+        }
+        executeOnShards(
+                "CREATE TYPE plan AS ENUM ('pro'); ALTER TABLE account ALTER plan TYPE plan USING plan::text::plan; DROP TYPE old_plan");
+        assertAllEqualAfterLoad("TABLE account");
+        assertThat(queryShards("TABLE labels")).containsExactly("{pro}|{gold}");
+    }
+
+    @Test
     void enumConstantFollowsItsRenamedValue() throws Exception {
         executeOnShards("""
                 CREATE TYPE plan AS ENUM ('free', 'pro'); CREATE TYPE tier AS ENUM ('pro');

@@ -195,7 +195,9 @@ public final class Coercions {
         if (!(expression instanceof Literal constant && constant.isNull())) {
             type.refuseIfOpaque("a literal or parameter");
         }
-        if (expression instanceof Parameter parameter) {
+        // COLLATE leaves a parameter untyped.
+        if ((expression instanceof Cast cast ? cast.operand() : expression) instanceof Parameter parameter
+                && parameter.type().kind() == TypeKind.UNKNOWN) {
             Parameter typed = new Parameter(parameter.index(), type.removeCollation());
             PARAMETER_LISTENER.orElse(_ -> {}).accept(typed);
             return typed;

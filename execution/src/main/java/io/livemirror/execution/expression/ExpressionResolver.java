@@ -244,9 +244,12 @@ public final class ExpressionResolver {
         if (operand.type().kind() == TypeKind.UNKNOWN) {
             typedOperand = Coercions.coerceImplicitly(
                     operand,
-                    Expressions.getChildren(resolveOperator(operator, Literal.ofNull(DataType.UNKNOWN), element))
-                            .getFirst()
-                            .type());
+                    element.type().kind() == TypeKind.CHAR && ComparisonOperator.findBySymbol(operator) != null
+                            ? DataType.of(TypeKind.CHAR)
+                            : Expressions.getChildren(
+                                            resolveOperator(operator, Literal.ofNull(DataType.UNKNOWN), element))
+                                    .getFirst()
+                                    .type());
         }
         Expression predicate = resolveOperator(operator, new ColumnReference(0, typedOperand.type()), element);
         if (predicate.type().kind() != TypeKind.BOOLEAN) {

@@ -235,8 +235,11 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
     private Expression bindBetween(Between between) {
         List<Expression> operand = bindRow(between.operand());
         List<Expression> lower = bindRow(between.lower());
+        // A parameter gets its type from this comparison, before any use in the upper bound.
+        Expression lowerTest = compareWithBound(ComparisonOperator.GREATER_OR_EQUAL, operand, lower);
         List<Expression> upper = bindRow(between.upper());
-        Expression range = createRangeTest(operand, lower, upper);
+        Expression range = new Expression.And(
+                List.of(lowerTest, compareWithBound(ComparisonOperator.LESS_OR_EQUAL, operand, upper)));
         return between.symmetric() ? new Expression.Or(List.of(range, createRangeTest(operand, upper, lower))) : range;
     }
 
@@ -286,7 +289,10 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
         Collation collation = ConstantBinder.applyCollation(operand.type(), collate.collation())
                 .findCollation();
         return Locales.applyCollation(
-                operand instanceof Literal ? operand : Coercions.resolveUnknown(operand), collation);
+                operand instanceof Literal || operand instanceof Expression.Parameter
+                        ? operand
+                        : Coercions.resolveUnknown(operand),
+                collation);
     }
 
     /** Consecutive subscripts select one element of an array, or descend through a jsonb value. */

@@ -101,7 +101,7 @@ final class WindowBinder {
     }
 
     private AggregateInvocation bindWindowFunction(String name, List<Expression> arguments) {
-        DataType valueType = arguments.isEmpty()
+        DataType valueType = arguments.isEmpty() || name.equals("ntile")
                 ? DataType.TEXT
                 : arguments.size() == 3
                         ? Coercions.findCommonType(

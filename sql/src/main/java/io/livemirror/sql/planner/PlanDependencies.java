@@ -45,7 +45,7 @@ final class PlanDependencies {
             @Override
             public @Nullable DataType findSourceType(@Nullable String schemaName, String name) {
                 DataType type = lookup.findSourceType(schemaName, name);
-                sourceTypes.put(new Request(List.of(), schemaName, name), type);
+                sourceTypes.put(new Request(views, schemaName, name), type);
                 return type;
             }
 
@@ -72,20 +72,26 @@ final class PlanDependencies {
         };
     }
 
+    private static RelationLookup findLookup(RelationLookup lookup, Request request) {
+        RelationLookup viewLookup = lookup;
+        for (Relation.View view : request.views) {
+            viewLookup = viewLookup.getViewLookup(view);
+        }
+        return viewLookup;
+    }
+
     boolean isCurrent(RelationLookup lookup) {
         for (Map.Entry<Request, @Nullable Relation> entry : relations.entrySet()) {
-            RelationLookup viewLookup = lookup;
-            for (Relation.View view : entry.getKey().views) {
-                viewLookup = viewLookup.getViewLookup(view);
-            }
             if (!Objects.equals(
-                    viewLookup.findRelation(entry.getKey().schemaName, entry.getKey().name), entry.getValue())) {
+                    findLookup(lookup, entry.getKey()).findRelation(entry.getKey().schemaName, entry.getKey().name),
+                    entry.getValue())) {
                 return false;
             }
         }
         for (Map.Entry<Request, @Nullable DataType> entry : sourceTypes.entrySet()) {
             if (!Objects.equals(
-                    lookup.findSourceType(entry.getKey().schemaName, entry.getKey().name), entry.getValue())) {
+                    findLookup(lookup, entry.getKey()).findSourceType(entry.getKey().schemaName, entry.getKey().name),
+                    entry.getValue())) {
                 return false;
             }
         }

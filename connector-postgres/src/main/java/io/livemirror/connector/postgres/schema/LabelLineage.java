@@ -12,6 +12,7 @@ import io.livemirror.definition.relation.LabelResolver;
 import io.livemirror.definition.relation.LabelResolver.SourceEnum;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +50,11 @@ final class LabelLineage {
                 Objects.requireNonNull(catalog.sources().get(input.sourceId())).staged();
         List<Reading> savedReadings =
                 listReadings(input.mappings().values().stream().map(TableMapping::source));
-        for (Reading current : listReadings(tables.values().stream())) {
+        List<Reading> readings = listReadings(tables.values().stream());
+        Set<EnumType> allTypes = Stream.concat(
+                        enums.stream().map(SourceEnum::type), readings.stream().map(Reading::type))
+                .collect(Collectors.toSet());
+        for (Reading current : readings) {
             Reading previous = ownTypes.contains(current.type) ? null : findPrevious(current, savedReadings, ownTypes);
             if (previous == null || previous.type.equals(current.type)) {
                 continue;
@@ -64,6 +69,13 @@ final class LabelLineage {
                                             .filter(label -> mayHaveConstant(view.queryText(), label)))
                             .distinct()
                             .forEach(constant -> followConstant(history, constant, previous, current, enums, isStaged));
+                    // A table that cannot be loaded repeats its change in every reading.
+                    if (!isStaged && ownTypes.contains(previous.type)) {
+                        history.sort(
+                                Comparator.comparing(entry -> entry.matchesDefinition(current.type, entry.label())));
+                        binding = TypeLineage.followType(
+                                binding, view.queryText(), previous.type, current.type, allTypes);
+                    }
                     editor.putView(view.withBinding(binding.withRenamedLabels(history)));
                 }
             }
@@ -123,7 +135,7 @@ final class LabelLineage {
         int index = oldLabel == null ? -1 : current.oids.indexOf(findOid(previous, oldLabel));
         String label = index < 0 ? null : current.type.getLabels().get(index);
         if (Objects.equals(label, oldLabel)
-                && Objects.equals(label, LabelResolver.findLabel(history, current.type, constant))) {
+                && history.stream().noneMatch(entry -> entry.label().equals(constant))) {
             return;
         }
         // A new entry must not change the label in a definition that a source has now.
@@ -131,14 +143,15 @@ final class LabelLineage {
                         Stream.of(previous.type),
                         enums.stream().filter(SourceEnum::isServed).map(SourceEnum::type))
                 .distinct()
-                .filter(type -> hasSameName(type, previous.type) || hasSameName(type, current.type))
+                .filter(type ->
+                        TypeLineage.hasSameName(type, previous.type) || TypeLineage.hasSameName(type, current.type))
                 .filter(type -> canHaveLabel(type, LabelResolver.findLabel(history, type, constant)))
                 .map(type -> RenamedLabel.of(type, constant, LabelResolver.findLabel(history, type, constant)))
                 .filter(entry -> !history.contains(entry))
                 .toList());
         RenamedLabel followed = RenamedLabel.of(current.type, constant, label);
         if (history.stream().noneMatch(entry -> entry.matchesDefinition(current.type, constant))) {
-            history.add(followed);
+            history.add(isStaged ? 0 : history.size(), followed);
         } else if (!history.contains(followed) && !isStaged) {
             // The constant has meant different values on two sources.
             history.replaceAll(entry -> entry.matchesDefinition(current.type, constant)
@@ -149,10 +162,6 @@ final class LabelLineage {
 
     private static boolean canHaveLabel(EnumType type, @Nullable String label) {
         return label == null || type.getLabels().contains(label);
-    }
-
-    private static boolean hasSameName(EnumType first, EnumType second) {
-        return RenamedLabel.formatTypeName(first).equals(RenamedLabel.formatTypeName(second));
     }
 
     /** A constant can spell its label with escapes. */

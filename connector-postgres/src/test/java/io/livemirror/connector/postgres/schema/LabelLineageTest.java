@@ -77,6 +77,18 @@ class LabelLineageTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"a", "c"})
+    void newDefinitionDoesNotGetARevertedLabel(String label) {
+        createCatalog();
+        ModelShard shard = new ModelShard(INITIAL, false);
+        createView();
+        shard.readDefinition(EXCHANGED, true);
+        shard.readDefinition(INITIAL, true);
+        shard.readDefinition(new Definition("plan", List.of(label, "b", "d"), List.of(5, 6, 7)), true);
+        assertThat(resolveConstant("plan")).isEqualTo("a");
+    }
+
     @Test
     void repeatedReadingDoesNotChangeANewerView() {
         createCatalog();

@@ -1,0 +1,45 @@
+package io.livemirror.connector.postgres.schema;
+
+import io.livemirror.core.schema.RenamedType;
+import io.livemirror.core.schema.ViewBinding;
+import io.livemirror.core.type.EnumType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Records a renamed enum in a view whose text can name it. */
+final class TypeLineage {
+    private TypeLineage() {}
+
+    /** {@code enums} are all sources' definitions, both before and after the reading that changes {@code previous} to {@code current}. */
+    static ViewBinding followType(
+            ViewBinding binding, String queryText, EnumType previous, EnumType current, Set<EnumType> enums) {
+        List<RenamedType> renames = new ArrayList<>(binding.renamedTypes());
+        boolean isRenamed = !hasSameName(previous, current);
+        // The name of a type that no source has any more has passed to its next type.
+        renames.removeIf(rename -> isRenamed
+                && previous.hasName(rename.schemaName(), rename.name())
+                && enums.stream().noneMatch(each -> hasSameName(each, rename.current())));
+        boolean isRecorded = renames.stream().anyMatch(rename -> previous.hasName(rename.schemaName(), rename.name()));
+        // On a shard that has not migrated, the name can belong to another type.
+        renames.replaceAll(rename -> previous.equals(rename.current())
+                        || (hasSameName(previous, rename.current()) && !enums.contains(rename.current()))
+                ? new RenamedType(rename.schemaName(), rename.name(), current)
+                : rename);
+        if (isRenamed && !isRecorded && mayHaveName(queryText, previous.name())) {
+            renames.add(new RenamedType(previous.schemaName(), previous.name(), current));
+        }
+        return binding.withRenamedTypes(renames);
+    }
+
+    static boolean hasSameName(EnumType first, EnumType second) {
+        return first.hasName(second.schemaName(), second.name());
+    }
+
+    private static boolean mayHaveName(String queryText, String name) {
+        return queryText.toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT))
+                || name.contains("\"")
+                || queryText.contains("&\"");
+    }
+}
