@@ -14,6 +14,8 @@ final class VoterHistory {
     private final CatalogExchange exchange;
     private final List<VoterSet> formerSets = new ArrayList<>();
     private Catalog catalog;
+    /** The version after the last one that this node skipped. Until then, any message since its start suffices. */
+    private long gapEndVersion = 1;
 
     VoterHistory(CatalogExchange exchange, Catalog catalog) {
         this.exchange = exchange;
@@ -24,6 +26,9 @@ final class VoterHistory {
         List<Integer> voterIds = Majorities.listVoterIds(catalog);
         if (!voterIds.equals(Majorities.listVoterIds(newer))) {
             formerSets.add(new VoterSet(voterIds, newer.version()));
+        }
+        if (newer.version() > catalog.version() + 1) {
+            gapEndVersion = newer.version();
         }
         catalog = newer;
         pruneFormerSets();
@@ -42,8 +47,8 @@ final class VoterHistory {
         for (VoterSet set : formerSets) {
             nodeIds.addAll(listMajorityIds(new VoterSet(set.voterIds, Math.min(version, set.endVersion)), currentIds));
         }
-        // The sets before this node's start are unknown. Two nodes that were silent since can be a majority of one.
-        Set<Integer> silentIds = exchange.listOutdatedNodeIds(voterIds, 1);
+        // Any two nodes that may still have an unknown set can be a majority of it.
+        Set<Integer> silentIds = exchange.listOutdatedNodeIds(voterIds, Math.min(version, gapEndVersion));
         silentIds.removeAll(currentIds);
         if (silentIds.size() > 1) {
             nodeIds.addAll(silentIds);

@@ -121,6 +121,35 @@ class CatalogConfirmationTest {
         third.requireRevocations(baseVersion);
     }
 
+    @Test
+    void revocationCountsTheMajorityOfASkippedCatalog() {
+        CatalogPropagator third = propagators.getLast();
+        NodeDefinition fourth = new NodeDefinition(4, "localhost", 1, 2, 3, 4, "", false);
+        long baseVersion = first.update(editor -> editor.putNode(fourth)).version();
+        third.confirmCatalog();
+        for (int nodeId : List.of(1, 2)) {
+            CatalogExchange.requestCatalog(new DirectTransport(nodeId), 3, baseVersion);
+        }
+        first.update(CatalogEditor::allocateId);
+        third.confirmCatalog();
+        isThirdConnected = false;
+        thirdStore.isAvailable = false;
+        first.update(editor -> editor.removeNode(4));
+        first.update(editor -> {
+            editor.putNode(fourth);
+            editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password"));
+        });
+        thirdStore.isAvailable = true;
+        third.confirmCatalog();
+        receivers.get(3).onRefused(4);
+
+        assertThatThrownBy(() -> third.requireRevocations(baseVersion, Duration.ofMillis(50)))
+                .hasMessageContaining("nodes [1, 2]");
+
+        receivers.get(3).onRefused(2);
+        third.requireRevocations(baseVersion);
+    }
+
     private final class DirectTransport implements Transport {
         private final int localNodeId;
 
