@@ -2,7 +2,8 @@
 """`source load` exits 0 with other values than a Parquet file has. A refusal passes.
 
 An exact single-precision amount loses cents in a numeric column, which release 0.3.0 loads exactly. The digits of a
-duration are read as HHMM in a time column. --control writes a double and a time instead.
+duration are read as HHMM in a time column. Midnight in Tokyo becomes the day before in a date column.
+--control writes a double, a time and midnight in UTC instead.
 """
 
 import subprocess
@@ -15,7 +16,8 @@ from cluster import LAUNCHER, encode_heartbeat, get_micros, require, run_main, s
 PYARROW_PYTHON = "/var/tmp/livemirror-test-tools/adbc-client/bin/python"
 IS_CONTROL = "--control" in sys.argv
 CASES = [("numeric(12,2)", "[1234567.25], a.float64()" if IS_CONTROL else "[1234567.25], a.float32()", "1234567.25"),
-         ("time", "[1800], a.time32('s')" if IS_CONTROL else "[1800], a.duration('s')", "00:30:00")]
+         ("time", "[1800], a.time32('s')" if IS_CONTROL else "[1800], a.duration('s')", "00:30:00"),
+         ("date", "[1799193600], a.timestamp('s', 'UTC')" if IS_CONTROL else "[1799161200], a.timestamp('s', 'Asia/Tokyo')", "2027-01-06")]
 
 
 def main() -> tuple[bool, str]:

@@ -3,6 +3,7 @@ package io.livemirror.distribution;
 import static io.livemirror.distribution.fixture.ChangeLog.formatTransaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
@@ -127,6 +128,15 @@ class ExportTest {
         assertThat(export("--query", "SELECT /*+ max_staleness(50ms) */ id FROM typed", directory.resolve("stale.csv"))
                         .requireFailure())
                 .contains("max_staleness", "shard");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50ms, 26000d", "26000d, 50ms", "50ms, off"})
+    void strictestStalenessHintApplies(String outerLimit, String innerLimit) {
+        assertThatThrownBy(() -> cluster.queryRows(
+                        "SELECT /*+ max_staleness(%s) */ * FROM (SELECT /*+ max_staleness(%s) */ id FROM typed) t"
+                                .formatted(outerLimit, innerLimit)))
+                .hasFieldOrPropertyWithValue("SQLState", "72000");
     }
 
     @Test

@@ -181,6 +181,23 @@ class FileLoadTest {
     }
 
     @Test
+    void parquetTimestampKeepsItsLocalTime() throws Exception {
+        cluster.execute("ALTER TABLE item ADD day date, ADD ts timestamp, ADD tz timestamptz");
+        Path file = directory.resolve("zoned.parquet");
+        Commands.run(
+                        new ProcessBuilder(
+                                TestTools.findProgram("adbc-client", "python").toString(), "-", file.toString()),
+                        """
+                        import sys, pyarrow as a, pyarrow.parquet
+                        named, offset = (a.array([1799161200], a.timestamp("s", zone)) for zone in ("Asia/Tokyo", "-03:30"))
+                        a.parquet.write_table(a.table({"id": [1], "day": named, "ts": offset, "tz": named}), sys.argv[1])
+                        """)
+                .requireSuccess();
+        load(file).requireSuccess();
+        waitForRows("SELECT day, ts, tz FROM item", "2027-01-06|2027-01-05 11:30:00|2027-01-05 15:00:00+00");
+    }
+
+    @Test
     void parquetValuesFollowTheColumnsType() throws Exception {
         cluster.execute("ALTER TABLE item ADD span interval, ADD amount numeric, ADD ts timestamp, ADD missing text");
         Path file = directory.resolve("arrow.parquet");

@@ -17,6 +17,7 @@ class SenderDefinitionTest {
             cluster.execute("""
                     CREATE TABLE parcel (id int PRIMARY KEY, rate real DEFAULT 0.1, quoted_rate real DEFAULT '0.1',
                       fee numeric(8,2) DEFAULT 0.125, piece_count int DEFAULT 1.5);
+                    CREATE TABLE owner (id bigint PRIMARY KEY, role_id bigint DEFAULT 12::oid);
                     CREATE SOURCE shard""");
             cluster.ingest("shard", formatInsert(1, "parcel")).requireSuccess();
             cluster.execute("ALTER TABLE parcel ADD due_time time(0) DEFAULT '10:00:00.625'");

@@ -318,14 +318,18 @@ final class QueryRunner {
     private SnapshotOptions createSnapshotOptions(PreparedStatement statement, Plan plan) {
         Statement.Select select = Objects.requireNonNull(
                 findSelect(Objects.requireNonNull(statement.parsed()).statement()));
-        return snapshots.addJoinTimestamp(createSnapshotOptions(select.maxStaleness()), plan.committedCatalog);
+        return snapshots.addJoinTimestamp(createSnapshotOptions(select.stalenessHints()), plan.committedCatalog);
     }
 
-    private SnapshotOptions createSnapshotOptions(@Nullable String stalenessHint) {
+    private SnapshotOptions createSnapshotOptions(List<String> stalenessHints) {
         SessionSettings settings = state.settings;
-        long maxStalenessMicros = stalenessHint == null
+        long maxStalenessMicros = stalenessHints.isEmpty()
                 ? settings.getValue(Settings.MAX_STALENESS)
-                : Settings.MAX_STALENESS.parseValue(stalenessHint, state.getTimeZone());
+                : stalenessHints.stream()
+                        .mapToLong(hint -> Settings.MAX_STALENESS.parseValue(hint, state.getTimeZone()))
+                        .filter(limit -> limit != Settings.OFF)
+                        .min()
+                        .orElse(Settings.OFF);
         long minTimestampMicros = settings.getValue(Settings.MIN_SNAPSHOT_TIMESTAMP);
         long asOfTimestampMicros = settings.getValue(Settings.AS_OF_TIMESTAMP);
         return new SnapshotOptions(

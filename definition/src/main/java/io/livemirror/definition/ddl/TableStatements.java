@@ -8,6 +8,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.relation.Constants;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.execution.expression.EvaluationContext;
@@ -158,7 +159,13 @@ final class TableStatements {
         boolean isString = node instanceof ExpressionNode.Constant constant
                 && constant.kind() == ExpressionNode.ConstantKind.STRING;
         DataType widestType = switch (column.type().kind()) {
-            case SMALLINT, INTEGER, BIGINT -> DataType.NUMERIC;
+            case SMALLINT, INTEGER, BIGINT ->
+                Expressions.containsNode(
+                                ConstantBinder.bindConstant(node, column.type()),
+                                value -> value.type().kind() == TypeKind.NUMERIC
+                                        || value.type().kind().isFloatingPoint())
+                        ? DataType.NUMERIC
+                        : null;
             case REAL -> isString ? null : DataType.DOUBLE;
             case INTERVAL -> isString ? null : DataType.INTERVAL;
             case NUMERIC, TIME, TIMESTAMP, TIMESTAMPTZ -> column.type().removeModifiers();

@@ -46,7 +46,7 @@ final class ViewStatements {
             if (replaced == null && CatalogObjects.hasRelation(catalog, schemaName, name)) {
                 CatalogObjects.reportDuplicate(SqlState.DUPLICATE_TABLE, "relation", name, false, notices);
             }
-            if (create.select().maxStaleness() != null) {
+            if (!create.select().stalenessHints().isEmpty()) {
                 throw LivemirrorException.createUnsupported("a max_staleness hint in a view");
             }
             CatalogLookup.ViewBody body = CatalogLookup.bindViewBody(catalog, searchPath, create.select());

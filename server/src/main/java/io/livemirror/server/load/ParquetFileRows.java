@@ -4,9 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.type.DataType;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.parquet.ParquetReadOptions;
@@ -50,11 +48,10 @@ final class ParquetFileRows implements RowFileReader {
 
     @Override
     public void setTargetTypes(List<DataType> types) {
-        Map<String, ChronoUnit> durationUnits =
-                ArrowMetadata.readDurationUnits(file.getFileMetaData().getKeyValueMetaData());
+        ArrowMetadata arrowMetadata = new ArrowMetadata(file.getFileMetaData().getKeyValueMetaData());
         formatters = IntStream.range(0, types.size())
-                .mapToObj(index -> ParquetValues.createFormatter(
-                        schema.getType(index), types.get(index), durationUnits.get(schema.getFieldName(index))))
+                .mapToObj(
+                        index -> ParquetValues.createFormatter(schema.getType(index), types.get(index), arrowMetadata))
                 .toList();
     }
 

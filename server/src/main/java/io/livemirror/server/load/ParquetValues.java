@@ -12,6 +12,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Set;
@@ -31,7 +32,6 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation
 import org.apache.parquet.schema.LogicalTypeAnnotation.UnknownLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
-import org.jspecify.annotations.Nullable;
 
 /** Converts Parquet values to PostgreSQL's text format. The extreme dates and timestamps are the infinities, as in an export. */
 final class ParquetValues {
@@ -41,9 +41,17 @@ final class ParquetValues {
 
     private ParquetValues() {}
 
-    /** {@code durationUnit} is null unless the writer has marked the column as a duration. */
-    static Function<ColumnReader, String> createFormatter(
-            Type field, DataType target, @Nullable ChronoUnit durationUnit) {
+    static Function<ColumnReader, String> createFormatter(Type field, DataType target, ArrowMetadata arrowMetadata) {
+        if (field.getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation timestamp
+                && !field.isRepetition(Type.Repetition.REPEATED)
+                && DATETIME_KINDS.contains(target.kind())
+                && target.kind() != TypeKind.TIMESTAMPTZ) {
+            // These types ignore the offset, and keep the writer's local time.
+            ZoneId zone = arrowMetadata.resolveTimeZone(field.getName());
+            return column -> TextFormat.formatObject(
+                    DataType.TIMESTAMPTZ, toMicros(column.getLong(), timestamp.getUnit()), zone);
+        }
+        ChronoUnit durationUnit = arrowMetadata.findDurationUnit(field.getName());
         if (durationUnit != null && target.kind() == TypeKind.INTERVAL) {
             return column -> formatDuration(Duration.of(column.getLong(), durationUnit));
         }

@@ -1,7 +1,7 @@
 package io.livemirror.sql.ast;
 
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A SQL statement. The parser itself refuses writes (25006) and other unsupported statements (0A000). */
 public sealed interface Statement
@@ -9,9 +9,9 @@ public sealed interface Statement
     /**
      * SELECT, VALUES or TABLE.
      *
-     * @param maxStaleness the argument of the {@code max_staleness} hint, such as {@code 50ms}
+     * @param stalenessHints the arguments of its {@code max_staleness} hints, such as {@code 50ms}
      */
-    record Select(Query query, @Nullable String maxStaleness) implements Statement {}
+    record Select(Query query, List<String> stalenessHints) implements Statement {}
 
     record Explain(Select select, boolean analyze) implements Statement {}
 

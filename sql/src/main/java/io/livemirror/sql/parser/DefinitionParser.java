@@ -84,7 +84,7 @@ final class DefinitionParser {
         }
         Token first = tokens.peekToken();
         Statement.Select select = selectParser.get();
-        if (select.maxStaleness() != null) {
+        if (!select.stalenessHints().isEmpty()) {
             throw tokens.createUnsupported("a max_staleness hint in a view");
         }
         return new CreateView(name, orReplace, columnNames, select, tokens.getTextFrom(first));

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Parses scripts of statements in PostgreSQL's dialect. Errors carry a SQLSTATE and a position in the script. */
 public final class SqlParser {
@@ -86,7 +85,7 @@ public final class SqlParser {
 
     /** Ignoring a hint would let a query run without its limit. */
     private void refuseUnusedHint() {
-        if (consumeHints() != null) {
+        if (!consumeHints().isEmpty()) {
             throw tokens.createUnsupported("a max_staleness hint outside a query");
         }
     }
@@ -111,14 +110,14 @@ public final class SqlParser {
         return new Statement.Select(queries.parseQuery(), consumeHints());
     }
 
-    /** Removes the hints that precede the end of the current statement, and returns the last staleness limit. */
-    private @Nullable String consumeHints() {
+    /** Removes the hints that precede the end of the current statement, and returns their staleness limits. */
+    private List<String> consumeHints() {
         int offset = 0;
         while (tokens.peekToken(offset).kind() != Token.Kind.END
                 && !tokens.peekToken(offset).is(";")) {
             offset++;
         }
-        String maxStaleness = null;
+        List<String> limits = new ArrayList<>();
         while (!hints.isEmpty()
                 && hints.getFirst().start() < tokens.peekToken(offset).start()) {
             Matcher matcher = STALENESS_HINT.matcher(hints.removeFirst().text());
@@ -127,10 +126,10 @@ public final class SqlParser {
                     // Ignoring a malformed hint would return a stale answer without a refusal.
                     throw tokens.createSyntaxError("invalid hint: expected the form max_staleness(50ms)");
                 }
-                maxStaleness = matcher.group(1).replace("'", "").strip();
+                limits.add(matcher.group(1).replace("'", "").strip());
             }
         }
-        return maxStaleness;
+        return List.copyOf(limits);
     }
 
     private Statement parseExplain() {

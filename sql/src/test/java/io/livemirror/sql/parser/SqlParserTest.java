@@ -77,8 +77,8 @@ class SqlParserTest {
                 "\uFEFF-- comment\r\n/*+ max_staleness(50ms) */ SELECT ';';;\r\nSELECT 2; SELECT 3 /*+ MAX_STALENESS('1 s') */");
         assertThat(statements).extracting(ParsedStatement::text).containsExactly("SELECT ';'", "SELECT 2", "SELECT 3");
         assertThat(statements)
-                .extracting(parsed -> ((Statement.Select) parsed.statement()).maxStaleness())
-                .containsExactly("50ms", null, "1 s");
+                .extracting(parsed -> ((Statement.Select) parsed.statement()).stalenessHints())
+                .containsExactly(List.of("50ms"), List.of(), List.of("1 s"));
         assertThat(SqlParser.parseScript(" /* only a comment */ ;")).isEmpty();
     }
 
