@@ -1,14 +1,18 @@
 #!/usr/bin/env python3
 """Small queries read the 40 dictionaries of each of 200 tables, on a node with memory = "1g". Each must get its answer.
 
-Together, the dictionaries exceed the heap. --control uses 20 tables.
+Together, the dictionaries exceed the heap. --control uses 20 tables. With --update, partial updates first read those of 150 tables.
 """
+
+import sys
+import time
 
 from stress_support import IS_CONTROL, describe_exits
 from cluster import encode_heartbeat, encode_transaction, get_micros, require, run_main, wait_until
 from fault_cluster import create_fault_cluster, create_insert, log_event
 
-TABLE_COUNT, COLUMN_COUNT, ROW_COUNT, VALUE_LENGTH = 20 if IS_CONTROL else 200, 40, 250, 200
+HAS_UPDATES = "--update" in sys.argv
+TABLE_COUNT, COLUMN_COUNT, ROW_COUNT, VALUE_LENGTH = 20 if IS_CONTROL else 150 if HAS_UPDATES else 200, 40, 250, 200
 
 
 def main() -> tuple[bool, str]:
@@ -25,6 +29,12 @@ def main() -> tuple[bool, str]:
             inserts = [create_insert(table, id=row_id, **dict.fromkeys(columns, value)) for row_id, value in enumerate(values)]
             ingest.send(encode_transaction(sequence, timestamp, inserts) + encode_heartbeat(timestamp))
         wait_until(lambda: ingest.saved_sequence == TABLE_COUNT, "all transactions are saved")
+        if HAS_UPDATES:
+            time.sleep(12)  # A checkpoint flushes the rows.
+            timestamp = get_micros()
+            updates = [{"op": "update", "table": table, "row": {"id": row_id, columns[0]: value}}
+                       for table in tables for row_id, value in enumerate(values[:10])]
+            ingest.send(encode_transaction(TABLE_COUNT + 1, timestamp, updates) + encode_heartbeat(timestamp))
         log_event("reading")
         with cluster.open_connection(1, 120) as connection:
             connection.execute(f"SET statement_timeout = '90s'; SET min_snapshot_timestamp = '{timestamp}'")

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class BlockAddressTable {
     long[] entries;
     private List<ColumnSchema> equalColumns;
     private volatile int removalCount;
+    private LongConsumer growthListener = _ -> {};
 
     /** {@code maxRowCount} is {@link Integer#MAX_VALUE} for a write buffer, of which only full blocks are recorded. */
     public BlockAddressTable(
@@ -68,6 +70,16 @@ public final class BlockAddressTable {
         bufferColumns = new AppendableColumn[columnCount];
         int blockCount = maxRowCount == Integer.MAX_VALUE ? 1 : EncodedColumn.countBlocks(maxRowCount);
         entries = new long[getEntryIndex(0, blockCount)];
+    }
+
+    /** Returns the size of the table's own arrays. */
+    public long estimateHeapBytes() {
+        return Long.BYTES * (entries.length + 3L * columnCount);
+    }
+
+    /** {@code listener} receives the size of each dictionary and of each column's symbols that the table starts to reference. */
+    public void setGrowthListener(LongConsumer listener) {
+        growthListener = listener;
     }
 
     /** Comparing lists takes a cache miss per column, so the last equal one is recognized by its identity. */
@@ -149,11 +161,17 @@ public final class BlockAddressTable {
             case PackedBlock block -> recordPacked(index, PACKED, block, 0);
             case NumericBlock block -> recordPacked(index, NUMERIC, block.digits(), block.scale());
             case DictionaryBlock block -> {
+                if (dictionaries[columnIndex] == null) {
+                    growthListener.accept(block.dictionary().estimateHeapBytes());
+                }
                 dictionaries[columnIndex] = block.dictionary().values();
                 recordPacked(index, DICTIONARY, block.codes(), 0);
             }
             case BytesBlock block -> recordBytes(index, BYTES, block);
             case CompressedBlock block -> {
+                if (symbols[columnIndex] == null) {
+                    growthListener.accept(SymbolTable.HEAP_BYTES);
+                }
                 symbols[columnIndex] = block.symbols();
                 recordBytes(index, COMPRESSED, block.codes());
             }

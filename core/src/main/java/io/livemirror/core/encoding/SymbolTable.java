@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SymbolTable {
     public static final int MAX_SYMBOL_LENGTH = 7;
+    public static final int HEAP_BYTES = 2200;
 
     static final int ESCAPE = 255;
     static final int LENGTH_SHIFT = 56;

@@ -1,44 +1,57 @@
 package io.livemirror.core.file;
 
 import java.lang.ref.WeakReference;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A column's dictionary or symbols, of which a JVM keeps a tenth of its heap. After its eviction, it lasts while a reader has it. Thread-safe. */
-final class CachedValue<T> implements FooterBudget.Entry {
+/**
+ * A file's dictionary, symbols or block addresses. A JVM keeps those in a tenth of its heap. After its eviction, a value is still
+ * found while a reader has it. Thread-safe.
+ */
+public final class CachedValue<T> implements FooterBudget.Entry {
     private static final FooterBudget BUDGET = new FooterBudget(FooterBudget.SYSTEM.getLimitBytes());
     /** The objects of the value, of this and of its entry in the budget. */
     private static final int FIXED_BYTES = 400;
 
     private final WeakReference<FooterBudget.Entry> reference = new WeakReference<>(this);
     private final WeakReference<T> value;
-    private final long byteCount;
+    private final AtomicLong byteCount;
     private volatile @Nullable T retainedValue;
     private volatile boolean isReferenced;
 
     private CachedValue(T value, long byteCount) {
         this.value = new WeakReference<>(value);
-        this.byteCount = byteCount;
+        this.byteCount = new AtomicLong(byteCount);
         retainedValue = value;
     }
 
-    static <T> CachedValue<T> cacheValue(T value, long byteCount) {
+    public static <T> CachedValue<T> cacheValue(T value, long byteCount) {
         CachedValue<T> cached = new CachedValue<>(value, byteCount);
         BUDGET.updateEntry(cached);
         return cached;
     }
 
-    @Nullable
-    T findValue() {
-        if (!isReferenced) {
-            isReferenced = true;
+    public static <T> @Nullable T findValue(@Nullable CachedValue<T> cached) {
+        if (cached == null) {
+            return null;
         }
-        T retained = retainedValue;
-        return retained == null ? value.get() : retained;
+        if (!cached.isReferenced) {
+            cached.isReferenced = true;
+        }
+        T retained = cached.retainedValue;
+        return retained == null ? cached.value.get() : retained;
     }
 
-    void releaseValue() {
-        retainedValue = null;
-        BUDGET.removeEntry(this);
+    public static void releaseValue(@Nullable CachedValue<?> cached) {
+        if (cached != null) {
+            cached.retainedValue = null;
+            BUDGET.removeEntry(cached);
+        }
+    }
+
+    public void addBytes(long addedBytes) {
+        byteCount.addAndGet(addedBytes);
+        BUDGET.updateEntry(this);
     }
 
     @Override
@@ -48,7 +61,7 @@ final class CachedValue<T> implements FooterBudget.Entry {
 
     @Override
     public long estimateHeapBytes() {
-        return FIXED_BYTES + byteCount;
+        return FIXED_BYTES + byteCount.get();
     }
 
     @Override

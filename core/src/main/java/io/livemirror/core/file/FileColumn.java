@@ -12,7 +12,6 @@ import io.livemirror.core.vector.BytesVector;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +91,8 @@ final class FileColumn {
     }
 
     void releaseBuffers() {
-        Optional.ofNullable(dictionary).ifPresent(CachedValue::releaseValue);
-        Optional.ofNullable(symbols).ifPresent(CachedValue::releaseValue);
+        CachedValue.releaseValue(dictionary);
+        CachedValue.releaseValue(symbols);
         BufferTable table = buffers.get();
         if (table != null) {
             table.markClosed();
@@ -102,7 +101,7 @@ final class FileColumn {
 
     /** Returns where the bytes start that a read of any value needs besides its block. They end with the directory. */
     long getMetadataOffset() {
-        return findValue(dictionary) == null && findValue(symbols) == null
+        return CachedValue.findValue(dictionary) == null && CachedValue.findValue(symbols) == null
                 ? dictionaryExtent.offset()
                 : directoryExtent.offset();
     }
@@ -114,29 +113,23 @@ final class FileColumn {
     }
 
     SymbolTable getSymbols() {
-        SymbolTable loaded = findValue(symbols);
+        SymbolTable loaded = CachedValue.findValue(symbols);
         if (loaded == null) {
             ByteBuffer content = readDictionary();
             decodeDictionary(content);
-            int byteCount = content.remaining();
             loaded = SymbolTable.readFrom(content);
-            symbols = CachedValue.cacheValue(loaded, byteCount);
+            symbols = CachedValue.cacheValue(loaded, SymbolTable.HEAP_BYTES);
         }
         return loaded;
     }
 
     Dictionary getDictionary() {
-        Dictionary loaded = findValue(dictionary);
+        Dictionary loaded = CachedValue.findValue(dictionary);
         if (loaded == null) {
             loaded = decodeDictionary(readDictionary());
-            dictionary =
-                    CachedValue.cacheValue(loaded, loaded.values().data().length + 2L * Integer.BYTES * loaded.size());
+            dictionary = CachedValue.cacheValue(loaded, loaded.estimateHeapBytes());
         }
         return loaded;
-    }
-
-    private static <T> @Nullable T findValue(@Nullable CachedValue<T> cached) {
-        return cached == null ? null : cached.findValue();
     }
 
     private ByteBuffer readDictionary() {

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the symbols that a node's tables keep for their next files. A table without them chooses new ones. Thread-safe. */
 public final class SymbolBudget {
-    private static final int SYMBOL_TABLE_BYTES = 2200;
-
     private final long maxCount;
     /** The least recently written comes first. */
     private final SequencedMap<IdentityKey, Integer> countsByTable = new LinkedHashMap<>();
@@ -31,7 +29,7 @@ public final class SymbolBudget {
     }
 
     SymbolBudget(long limitBytes) {
-        maxCount = limitBytes / SYMBOL_TABLE_BYTES;
+        maxCount = limitBytes / SymbolTable.HEAP_BYTES;
     }
 
     /** Counts a table's thread-safe {@code symbolsByColumnId} after a write, and clears the least recently written ones until all fit. */
