@@ -7,12 +7,12 @@
 **Cause.** Each abbreviation had one fixed offset. PostgreSQL first looks in the session's zone, and lets `MSK`, `ART` and `SGT` follow a region.
 
 **Fix.** `NamedZone` does both. The JDK lacks the abbreviations, so `tools/generate-zone-abbreviations` extracts those that differ from the defaults from the tz database.
-A constant with one is evaluated at execution, because sessions share plans.
+A constant with one is evaluated at execution, because sessions share plans. `SET TIME ZONE 3` defines `+03`, and has the zone id `UT+03:00` to show that.
 
 One comparison of every abbreviation in 598 session zones, at five dates, found `SGT` and the names that only a zone's future rule has. It now differs only in `ROC` and `Factory`,
 which the JDK lacks, and before 1947 in the zone `HST`, which is a fixed offset here.
 
-**Left.** A session's fixed offset, such as `UTC+3` or `-3`, does not redefine its own name as it does in PostgreSQL. Plans carry only the offset.
+**Left.** In PostgreSQL, a session's POSIX zone such as `UTC+3` even redefines `UTC`. That is a documented difference.
 
 **Test.** `SessionInputTest.abbreviationHasTheMeaningOfTheSessionZone`.
 

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
  * @param offsets by the timestamp from which an abbreviation has had each of several offsets in {@code zone}; otherwise empty
  */
 public record NamedZone(ZoneId zone, NavigableMap<Long, ZoneOffset> offsets) {
+    private static final String NUMERIC_ZONE_PREFIX = "UT";
     private static final Pattern WORD = Pattern.compile("[A-Za-z]{3,}");
 
     /** The abbreviations that follow a region in the other sessions. */
@@ -36,7 +37,17 @@ public record NamedZone(ZoneId zone, NavigableMap<Long, ZoneOffset> offsets) {
         return new NamedZone(zone, Collections.emptyNavigableMap());
     }
 
+    /** Returns the zone of {@code SET TIME ZONE 3}, whose abbreviation is {@code +03}. Its id tells it from a POSIX offset. */
+    public static ZoneId createNumericZone(ZoneOffset offset) {
+        return offset.getTotalSeconds() == 0 ? offset : ZoneId.ofOffset(NUMERIC_ZONE_PREFIX, offset);
+    }
+
     public static NamedZone resolveName(String name, ZoneId sessionZone) {
+        if (hasSign(name)
+                && sessionZone.getId().equals(NUMERIC_ZONE_PREFIX + name + (name.length() == 3 ? ":00" : ""))
+                && !name.endsWith(":00")) {
+            return of(sessionZone.normalized());
+        }
         String lowerName = name.toLowerCase(Locale.ROOT);
         Map<String, NavigableMap<Long, ZoneOffset>> offsetsByRegion =
                 OFFSETS_BY_NAME_AND_REGION.getOrDefault(lowerName, Map.of());
@@ -50,7 +61,11 @@ public record NamedZone(ZoneId zone, NavigableMap<Long, ZoneOffset> offsets) {
     }
 
     public static boolean dependsOnSession(String name) {
-        return OFFSETS_BY_NAME_AND_REGION.containsKey(name.toLowerCase(Locale.ROOT));
+        return hasSign(name) || OFFSETS_BY_NAME_AND_REGION.containsKey(name.toLowerCase(Locale.ROOT));
+    }
+
+    private static boolean hasSign(String name) {
+        return name.startsWith("+") || name.startsWith("-");
     }
 
     /** Returns whether the text of a timestamp, or of an array of them, has an abbreviation that depends on the session. */

@@ -1,6 +1,7 @@
 package io.livemirror.definition.setting;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.type.NamedZone;
 import io.livemirror.core.type.TimeZones;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -19,7 +20,7 @@ public record SessionTimeZone(String name, ZoneId zone) {
                     ? "00"
                     : offset.getId().substring(1).replaceFirst("^(\\d\\d):00$", "$1");
             String format = offset.getTotalSeconds() < 0 ? "<-" + digits + ">+" : "<+" + digits + ">-";
-            return new SessionTimeZone(format + digits, offset);
+            return new SessionTimeZone(format + digits, NamedZone.createNumericZone(offset));
         }
         try {
             ZoneId zone = TimeZones.resolveZone(name);

@@ -46,7 +46,9 @@ class SessionInputTest {
         "Asia/Seoul, KST",
         "Asia/Seoul, ART",
         "Asia/Seoul, SGT",
-        "Europe/London, BST"
+        "Europe/London, BST",
+        "+3, +03",
+        "-5.5, -05:30"
     })
     void abbreviationHasTheMeaningOfTheSessionZone(String zone, String abbreviation) throws Exception {
         String sql = """
@@ -92,6 +94,7 @@ class SessionInputTest {
             "" | ntile($1) OVER (ORDER BY id) | '4'
             "" | c_numeric BETWEEN $1 AND $1 + 1, pg_typeof($1) | '4'
             "" | c_citext = $1 COLLATE "C", $2 COLLATE "C", $3 = ANY (ARRAY['a'::char(3)]) | 'ABC', 'a', 'a '
+            "" | date($1), cidr($2), oid($3), pg_typeof($3), regclass($4), pg_typeof($4) | '2027-01-06 23:30-05', '10.1.2.3/8', '1', 'edge'
             """)
     void parameterHasPostgresType(String types, String outputs, String arguments) throws Exception {
         assertSameRows(

@@ -54,6 +54,10 @@ public final class ExpressionResolver {
             "citext",
             "regclass");
 
+    /** For an untyped parameter, PostgreSQL takes these names for functions of another type. */
+    private static final Map<String, TypeKind> CAST_PARAMETER_KINDS = Map.of(
+            "date", TypeKind.TIMESTAMPTZ, "oid", TypeKind.BIGINT, "regclass", TypeKind.TEXT, "cidr", TypeKind.INET);
+
     private ExpressionResolver() {}
 
     /** Returns an unquoted number as the first of integer, bigint and numeric that holds it. */
@@ -110,6 +114,11 @@ public final class ExpressionResolver {
         if (arguments.size() == 1) {
             Expression argument = arguments.getFirst();
             if (CAST_FUNCTIONS.contains(name)) {
+                if (argument instanceof Expression.Parameter
+                        && argument.type().kind() == TypeKind.UNKNOWN
+                        && CAST_PARAMETER_KINDS.containsKey(name)) {
+                    argument = Coercions.coerceImplicitly(argument, DataType.of(CAST_PARAMETER_KINDS.get(name)));
+                }
                 return Coercions.castExplicitly(
                         argument,
                         TypeNames.resolveType(name, List.of())
