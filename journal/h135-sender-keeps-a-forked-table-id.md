@@ -14,6 +14,9 @@ retries as in an outage, even at its first contact. This also covers the clients
 **Rejected.** A new incarnation after a detected rollback would reload every PostgreSQL source, and would cover neither an old client nor an undetected put-back.
 Exempting the sources that a node knew at its start would miss one that it had created alone before a restart.
 
+**Left**, by reading. The majority is one of the newest catalog, while the nodes on the copy wait by theirs. If nodes joined or a source was placed while all of those were down, the two
+need not intersect. The manual's first step therefore stops the senders.
+
 **Tests.** `IsolatedIngestTest.tableIsDescribedOnlyOnceAMajorityHasIt`, `IngestClientTest.firstContactWithANodeThatLacksAMajorityIsRetriedForLonger`.
 
 **Cost.** After a restart or a change of tables, a node describes none until it has reached such a majority, without which nothing can be saved either.

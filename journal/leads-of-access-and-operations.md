@@ -30,5 +30,6 @@ Independent tests of release 0.3.0 listed these without a script. The table has 
 | `RENAME TO` ends an `ingest` that uses the former name | A refusal that names the table, and loses nothing |
 | The last transaction before a sequence gap is saved but not visible | No wrong answer: the missing transaction can have the same timestamp, so the watermark stays before it |
 | Listings of over 1,000 keys | Complete, by reading: `S3Bucket` uses the SDK's paginator |
+| Warm caches after a copy of an S3 store is put back | Not reproduced: the nodes keep their terms, which are part of each object's name (`tools/repro/operator/put_back_s3_with_warm_caches.py`) |
 | Multipart uploads with lost responses | No loss: each request is repeated, and a lost completion fails the put (`S3BucketTest`) |
 | A view on an enum after an upgrade from 0.2.0 | No wrong answer: it answers as PostgreSQL does, or fails with `42883` until it is replaced with a cast (`tools/repro/operator/upgraded_view_of_an_enum.py`) |
