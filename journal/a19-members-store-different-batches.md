@@ -60,6 +60,6 @@ It found that prefetched batches were also identified by index and term, so that
 A CRC-32C of each batch on the log thread and at each end of a connection, 8 bytes in most messages and for each entry on the heap. A
 difference costs an election. If two members differ and the third is down, the source waits for it, and `admin recover` announces a loss. If the third has
 restarted without the batch, the source needs that command and a reload even if no disk was lost, because an old disk looks the same. A member that rejoins
-during an epoch syncs one more record, and waits until the third member has the barrier. At first that had to be on its disk, so a stalled one blocked the rejoin; such a
-member now reports the digest of its unsynced entries (`StalledSourceTest`). The rejoin still waits if the stall has lasted for more than a window of entries. Without checksums, a damaged copy
+during an epoch syncs one more record, and waits until the third member has the barrier.
+[H312](h312-restart-beside-a-stalled-disk.md) covers a third member whose disk is stalled. Without checksums, a damaged copy
 that reaches a majority first, as by relays, is the one that all replicas keep.

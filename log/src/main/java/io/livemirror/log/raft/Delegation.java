@@ -121,7 +121,7 @@ final class Delegation {
     }
 
     /** Returns the last entry of this log that a majority of confirmed voters has stored in this term, or 0. */
-    long computeCommitIndex() {
+    long computeCommitIndex(boolean countsOwnCopy) {
         long[] indexes = new long[peers.size() + 1];
         for (int offset = 0; offset < peers.size(); offset++) {
             Peer peer = peers.get(offset);
@@ -129,7 +129,7 @@ final class Delegation {
                     ? Math.min(peer.durableIndex, peer.digests.computeMatchedIndex(log))
                     : 0;
         }
-        indexes[peers.size()] = group.isConfirmed() ? log.getDurableIndex() : 0;
+        indexes[peers.size()] = countsOwnCopy ? log.getDurableIndex() : 0;
         long index = Math.min(Leadership.selectMajorityIndex(indexes), log.getLastIndex());
         return log.contains(index, term) ? index : 0;
     }
@@ -141,6 +141,10 @@ final class Delegation {
             index = peer.responsive ? Math.min(index, peer.lastIndex) : index;
         }
         return index;
+    }
+
+    boolean hasUnconfirmedPeer() {
+        return peers.stream().anyMatch(peer -> !peer.hasFlag(MemberFlags.CONFIRMED));
     }
 
     int countPeersWithFlag(int flag) {

@@ -36,6 +36,8 @@ final class FollowerProgress {
 
     /** To confirm this incarnation, the other voters must acknowledge a message with at least this sequence. */
     long confirmationSequence;
+    /** From the latest result; see {@link Message.AppendResult}. */
+    long abstentionIndex;
 
     /** For how many heartbeat intervals the follower has been confirmed and nearly up to date. */
     int currentTickCount;

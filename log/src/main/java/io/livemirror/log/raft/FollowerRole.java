@@ -11,6 +11,8 @@ final class FollowerRole {
     private long sequence;
     private boolean resultDue;
     private long verifiedIndex;
+    private long leaderLastIndex;
+    private long abstentionIndex;
     private long acknowledgedIndex;
     private int acknowledgedFlags;
     private boolean hasDiverged;
@@ -89,13 +91,35 @@ final class FollowerRole {
         long index = Math.min(getReportableIndex(), log.getDurableIndex());
         int flags = group.computeFlags();
         if (resultDue || index > acknowledgedIndex || flags != acknowledgedFlags) {
-            // A stalled disk must not keep the leader from comparing the logs, which it does to confirm another member.
-            boolean reportsUnsynced = group.isDiskStalled() && log.getDigest(getReportableIndex()) != 0;
-            sendResult(sequence, true, index, reportsUnsynced ? getReportableIndex() : 0);
+            sendResult(sequence, true, index, extendAbstention());
             resultDue = false;
             acknowledgedIndex = index;
             acknowledgedFlags = flags;
         }
+    }
+
+    void onLeaderNotice(Message.Notice notice) {
+        // Only logs with digests, which need feature level 2, have abstentions.
+        if (notice.digest() != 0) {
+            leaderLastIndex = Math.max(leaderLastIndex, notice.lastIndex());
+        }
+    }
+
+    /** Returns whether this member must not count its own copy when it commits entries. */
+    boolean isAbstaining() {
+        return verifiedIndex < abstentionIndex;
+    }
+
+    /**
+     * The leader confirms a restarted peer once this member cannot commit other entries with that peer's earlier process. A member
+     * that cannot store the leader's entries ensures that by abstaining until it has them. Returns the last of those, or 0.
+     */
+    private long extendAbstention() {
+        if (log.getDurableIndex() > verifiedIndex || !group.isDelayingConfirmation()) {
+            return 0;
+        }
+        abstentionIndex = leaderLastIndex;
+        return abstentionIndex;
     }
 
     private void sendResult(long resultSequence, boolean accepted, long index, long indexTerm) {
@@ -109,7 +133,7 @@ final class FollowerRole {
                         accepted,
                         index,
                         indexTerm,
-                        accepted ? log.getDigest(Math.max(index, indexTerm)) : 0,
+                        accepted ? log.getDigest(index) : 0,
                         group.computeFlags()));
     }
 

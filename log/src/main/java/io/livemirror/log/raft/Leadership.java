@@ -164,6 +164,7 @@ final class Leadership {
         follower.contactNanos = node.getNowNanos();
         follower.responsive = true;
         follower.flags = result.flags();
+        follower.abstentionIndex = result.accepted() ? result.indexTerm() : 0;
         if (follower.hasFlag(MemberFlags.CONFIRMED)) {
             group.getQuorumContact().recordMessage(follower.contactNanos);
         }
@@ -171,7 +172,7 @@ final class Leadership {
             // In a delegated log, a follower can be ahead.
             long index = Math.min(result.index(), log.getLastIndex());
             follower.matchIndex = Math.max(follower.matchIndex, index);
-            follower.digests.addReport(Math.max(result.index(), result.indexTerm()), result.digest());
+            follower.digests.addReport(result.index(), result.digest());
             follower.windowStartIndex = Math.max(follower.windowStartIndex, index);
             follower.nextIndex = Math.max(follower.nextIndex, index + 1);
         } else if (result.sequence() >= follower.rewindSequence) {
@@ -340,7 +341,7 @@ final class Leadership {
      * A restarted follower may have forgotten entries that it acknowledged and votes that it granted. It has the entries
      * once it reaches {@code confirmationIndex}. The votes cannot matter once every majority that includes it has
      * another member that was still in this term after the restart. If a writer can have given the members different entries,
-     * that member must also have this leader's, or it could have committed others with the follower's earlier process.
+     * that member must also have this leader's or abstain, or it could have committed others with the follower's earlier process.
      */
     private boolean canConfirm(FollowerProgress follower) {
         if (follower.incarnation == 0
@@ -349,12 +350,15 @@ final class Leadership {
             return false;
         }
         long witnessIndex = log.getDigest(follower.confirmationIndex) == 0 ? 0 : follower.confirmationIndex;
+        // A fourth voter would still count the copy of a member that abstains.
+        boolean acceptsAbstention = log.getVoterIds().size() == 3;
         int witnessCount = 1;
         for (FollowerProgress other : followers) {
             if (other.nodeId != follower.nodeId
                     && isVoter(other)
                     && other.acknowledgedSequence >= follower.confirmationSequence
-                    && other.digests.computeMatchedIndex(log) >= witnessIndex) {
+                    && Math.max(computeVerifiedIndex(other), acceptsAbstention ? other.abstentionIndex : 0)
+                            >= witnessIndex) {
                 witnessCount++;
             }
         }

@@ -42,9 +42,9 @@ sealed interface Message {
      *
      * @param incarnation a random number that changes whenever the follower may have lost state
      * @param index if accepted, the last durable entry that matches the leader; otherwise the last that might match
-     * @param indexTerm if not accepted, the term of the entry at {@code index}. If accepted, 0, or the last index of a log
-     *     with digests whose disk is stalled.
-     * @param digest if accepted, at the higher of those two indexes
+     * @param indexTerm if not accepted, the term of the entry at {@code index}. If accepted, 0, or the index until
+     *     which the follower {@linkplain FollowerRole#isAbstaining abstains}.
+     * @param digest if accepted, at {@code index}
      * @param flags see {@link MemberFlags}
      */
     record AppendResult(

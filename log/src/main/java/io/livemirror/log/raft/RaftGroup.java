@@ -502,7 +502,8 @@ public final class RaftGroup {
         }
         Delegation current = findDelegation();
         if (current != null) {
-            commitIndex = Math.max(commitIndex, current.computeCommitIndex());
+            boolean countsOwnCopy = isConfirmed() && (followerRole == null || !followerRole.isAbstaining());
+            commitIndex = Math.max(commitIndex, current.computeCommitIndex(countsOwnCopy));
         }
         long previousTerm = getTerm();
         listener.run();
@@ -577,8 +578,12 @@ public final class RaftGroup {
         return isConfirmed() || electionGuard.getAsBoolean();
     }
 
-    boolean isDiskStalled() {
-        return node.isDiskStalled();
+    /** Returns whether the confirmation of a peer may be waiting for this member's disk. */
+    boolean isDelayingConfirmation() {
+        Delegation current = findDelegation();
+        return current == null
+                ? node.isDiskStalled()
+                : (node.isDiskStalled() || current.isLagging()) && current.hasUnconfirmedPeer();
     }
 
     boolean hasLostWriter() {
@@ -682,6 +687,9 @@ public final class RaftGroup {
     }
 
     private void onNotice(int senderId, Message.Notice notice) {
+        if (followerRole != null && senderId == followerRole.leaderId) {
+            followerRole.onLeaderNotice(notice);
+        }
         Delegation current = findDelegation();
         if (current != null) {
             current.onNotice(senderId, notice);

@@ -38,8 +38,13 @@ final class ObjectCollector {
     /** For each other node that may reference objects, the requests since its last message. */
     private final SortedMap<Integer, Integer> unansweredCounts = new TreeMap<>();
 
+    private final SortedMap<Integer, Long> receivedRequestIdsByNodeId = new TreeMap<>();
+
     private Collection<Integer> memberNodeIds = List.of();
     private @Nullable GarbageObjects garbage;
+    /** The high half identifies this collector, and the low half counts its requests. */
+    private long lastRequestId;
+
     private boolean isDropped;
     private boolean isRunning;
     private long nextPassMicros = Long.MAX_VALUE;
@@ -47,7 +52,7 @@ final class ObjectCollector {
     private @Nullable Request request;
 
     private final class Request {
-        final long id = context.environment().random().nextLong();
+        final long id = ++lastRequestId;
         final ObjectInventory.DeletionCandidates candidates;
         final Set<ObjectName> unreferencedNames;
         final Set<Integer> pendingNodeIds = new TreeSet<>(unansweredCounts.keySet());
@@ -62,6 +67,7 @@ final class ObjectCollector {
     ObjectCollector(ObjectContext context, int sourceId) {
         this.context = context;
         this.sourceId = sourceId;
+        lastRequestId = context.environment().random().nextLong() << Integer.SIZE;
     }
 
     /**
@@ -168,6 +174,16 @@ final class ObjectCollector {
         }
     }
 
+    /** Returns false for a request that a later one has overtaken, because it would undo that one's release. */
+    boolean acceptRequest(int nodeId, long requestId) {
+        return requestId
+                == receivedRequestIdsByNodeId.merge(
+                        nodeId,
+                        requestId,
+                        (previous, next) ->
+                                previous >> Integer.SIZE == next >> Integer.SIZE ? Math.max(previous, next) : next);
+    }
+
     void onReply(int nodeId, ObjectMessage reply) {
         if (request != null && request.id == reply.requestId() && request.pendingNodeIds.remove(nodeId)) {
             reply.names().forEach(request.unreferencedNames::remove);
@@ -204,7 +220,7 @@ final class ObjectCollector {
     void notifyTimedOutNodes() {
         unansweredCounts.forEach((nodeId, count) -> {
             if (count > MAX_UNANSWERED_COUNT && !isRunning) {
-                new ObjectMessage(ObjectMessage.Type.RELEASE_AFTER_TIMEOUT, sourceId, 0, List.of())
+                new ObjectMessage(ObjectMessage.Type.RELEASE_AFTER_TIMEOUT, sourceId, ++lastRequestId, List.of())
                         .sendTo(context.transport(), List.of(nodeId));
             }
         });

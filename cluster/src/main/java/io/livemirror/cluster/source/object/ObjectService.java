@@ -176,6 +176,9 @@ public final class ObjectService {
 
     private void releaseObjects(int nodeId, ObjectMessage request) {
         int sourceId = request.sourceId();
+        if (!getCollector(sourceId).acceptRequest(nodeId, request.requestId())) {
+            return;
+        }
         List<ObjectName> referencedNames = context.getReferences().releaseObjects(sourceId, nodeId, request.names());
         boolean isReader = context.sessions().apply(sourceId) != null
                 || context.getReferences().listReferencedSourceIds().contains(sourceId);

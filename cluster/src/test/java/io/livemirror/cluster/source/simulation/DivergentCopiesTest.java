@@ -157,6 +157,26 @@ class DivergentCopiesTest {
         assertThat(readCommonKeys(3)).containsExactly(1L, 2L, 3L);
     }
 
+    @Test
+    void stalledMemberDoesNotSaveItsCopyWithTheEarlierProcessOfAConfirmedMember() {
+        SimulatedDisk oldDisk = cluster.getNode(3).disk.copy();
+        cluster.getNode(2).addedWriteNanos = 3 * Scheduler.SECOND;
+        cluster.network.block(3, 1);
+        sendTransaction(2, Map.of(2, -2L, 3, -2L));
+        scheduler.runFor(20 * Scheduler.MILLISECOND);
+        cluster.getNode(2).addedWriteNanos = 0;
+        replacedKeys.put(2L, Map.of());
+        restartWithDisk(3, oldDisk);
+        cluster.network.heal();
+
+        scheduler.runFor(2 * Scheduler.SECOND);
+        assertThat(client.savedSequence).isEqualTo(2);
+
+        scheduler.runFor(2 * Scheduler.SECOND);
+        sendTransaction(3, Map.of());
+        assertThat(readCommonKeys(3)).containsExactly(1L, 2L, 3L);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 2", "2, 3", "3, 1"})
     void memberThatKnowsItsCopyToBeSavedWinsAfterADiskLoss(int minorityId, int lostId) {

@@ -4,10 +4,12 @@ import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -18,6 +20,10 @@ import java.util.concurrent.Executor;
 final class SimulatedNetwork {
     double lossProbability;
     Channel blockedChannel;
+    /** Each message of this channel adds a task to {@link #redeliveries} that delivers it again. */
+    Channel recordedChannel;
+
+    final List<Runnable> redeliveries = new ArrayList<>();
     double reorderProbability;
     long maximumDelayNanos = Scheduler.MILLISECOND;
 
@@ -127,6 +133,13 @@ final class SimulatedNetwork {
                     Arrays.stream(parts).mapToInt(ByteBuffer::remaining).sum());
             for (ByteBuffer part : parts) {
                 message.put(part.duplicate());
+            }
+            if (channel == recordedChannel) {
+                redeliveries.add(() -> endpoints
+                        .get(receiverId)
+                        .receivers
+                        .get(channel)
+                        .onMessage(nodeId, ByteBuffer.wrap(message.array())));
             }
             long deliveryNanos = scheduler.getNowNanos() + drawDelayNanos();
             if (scheduler.drawChance(reorderProbability)) {

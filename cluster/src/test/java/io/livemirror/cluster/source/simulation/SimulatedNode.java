@@ -19,6 +19,7 @@ final class SimulatedNode implements Clock {
     SimulatedDisk disk;
     long wallOffsetMicros;
     long maximumWriteNanos = HEALTHY_LATENCY_NANOS;
+    long addedWriteNanos;
     long maximumReplayNanos = HEALTHY_LATENCY_NANOS;
     long lowPriorityDelayNanos;
     /** The delay of each task that may use the object store. */

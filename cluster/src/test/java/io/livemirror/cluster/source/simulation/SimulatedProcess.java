@@ -81,7 +81,7 @@ final class SimulatedProcess {
                 node,
                 scheduler.random.split(),
                 this::submitLogTask,
-                createExecutor(() -> node.maximumWriteNanos),
+                createExecutor(() -> node.addedWriteNanos, () -> node.maximumWriteNanos),
                 createExecutor(() -> Scheduler.MILLISECOND));
         Transport transport = cluster.network.connect(node.id, this::runTask);
         var _ = new CatalogExchange(catalogs, transport, backgroundExecutor);
@@ -92,9 +92,7 @@ final class SimulatedProcess {
                 catalogs,
                 new TrackingEngine(),
                 createExecutor(() -> node.maximumReplayNanos),
-                task -> scheduler.schedule(
-                        node.lowPriorityDelayNanos + scheduler.random.nextLong(node.maximumReplayNanos),
-                        () -> runTask(task)),
+                createExecutor(() -> node.lowPriorityDelayNanos, () -> node.maximumReplayNanos),
                 backgroundExecutor);
         balancer = new Balancer(catalogs, transport, () -> LoadReport.collect(sourceNode), this::submitLogTask);
         scheduleEviction();
@@ -158,8 +156,13 @@ final class SimulatedProcess {
     }
 
     private Executor createExecutor(LongSupplier maximumDelayNanos) {
-        return task ->
-                scheduler.schedule(scheduler.random.nextLong(maximumDelayNanos.getAsLong()), () -> runTask(task));
+        return createExecutor(() -> 0, maximumDelayNanos);
+    }
+
+    private Executor createExecutor(LongSupplier addedDelayNanos, LongSupplier maximumDelayNanos) {
+        return task -> scheduler.schedule(
+                addedDelayNanos.getAsLong() + scheduler.random.nextLong(maximumDelayNanos.getAsLong()),
+                () -> runTask(task));
     }
 
     private void submitLogTask(Runnable task) {

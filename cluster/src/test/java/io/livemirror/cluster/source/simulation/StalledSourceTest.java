@@ -101,6 +101,20 @@ class StalledSourceTest {
         assertThat(sender.isSaving()).isTrue();
     }
 
+    @Test
+    void restartedMemberIsConfirmedWhileTheThirdIsManyWindowsBehind() {
+        SimulatedNode restarted = cluster.getNode(leader.id % 3 + 1);
+        cluster.getNode(restarted.id % 3 + 1).maximumWriteNanos = 100_000 * Scheduler.SECOND;
+        scheduler.runFor(10 * Scheduler.SECOND);
+
+        restarted.kill();
+        restarted.start();
+        scheduler.runFor(Scheduler.SECOND);
+
+        assertThat(restarted.findGroup(sender.sourceId).isConfirmed()).isTrue();
+        assertThat(sender.isSaving()).isTrue();
+    }
+
     private void keepOnlyLeaderServing() {
         cluster.updateCatalog(editor -> {
             SourceDefinition source = editor.getCatalog().sources().get(sender.sourceId);

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.protocol.transport.Channel;
@@ -66,6 +67,31 @@ class UnknownReaderTest {
         assertThat(listStoredKeys()).containsAll(storedKeys);
         cluster.getNode(3).start();
         cluster.waitUntil("the garbage is deleted", () -> !listStoredKeys().containsAll(storedKeys));
+    }
+
+    @Test
+    void delayedRequestDoesNotUndoALaterRelease() {
+        cluster.network.recordedChannel = Channel.REPAIR;
+        scheduler.runFor(5 * Scheduler.SECOND);
+        cluster.network.recordedChannel = null;
+        scheduler.runFor(5 * Scheduler.SECOND);
+        cluster.getNode(2).process.pause();
+        scheduler.runFor(10 * Scheduler.SECOND);
+        String releasedName = listStoredKeys().stream()
+                .filter(key -> key.endsWith(".checkpoint"))
+                .map(key -> ObjectName.parseKey(sourceId, key))
+                .sorted()
+                .toList()
+                .getFirst()
+                .toString();
+        cluster.network.blockedChannel = Channel.REPAIR;
+        scheduler.runFor(Scheduler.SECOND);
+
+        cluster.network.redeliveries.forEach(Runnable::run);
+        scheduler.runFor(Scheduler.SECOND);
+
+        assertThatThrownBy(() -> cluster.getNode(3).process.engine.describeCheckpoint(sourceId, releasedName))
+                .hasMessageContaining("a later checkpoint has replaced it");
     }
 
     private List<String> listStoredKeys() {
