@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""A migration replaces an enum in order to drop a value. A view of another value must keep its rows."""
+
+from case_runner import Context, compare_or_accept_refusal, run_cases
+
+
+def run_migration(context: Context, constant: str, *statements: str, accepts_refusal: bool = False) -> None:
+    context.mirror_database("CREATE TYPE plan AS ENUM ('trial', 'pro', 'premium'); CREATE TABLE t (id int PRIMARY KEY, plan plan)",
+                            "CREATE TABLE history (LIKE t INCLUDING ALL); INSERT INTO t VALUES (1, 'pro'), (2, 'premium')")
+    context.cluster.execute(f"CREATE VIEW premium AS SELECT id FROM t WHERE plan = {constant}")
+    try:
+        for statement in statements:
+            context.execute_sql(statement)
+            context.compare_rows()
+        if accepts_refusal:
+            compare_or_accept_refusal(context, "TABLE premium", source_sql="SELECT 2", timeout=3)
+        else:
+            context.compare_rows("TABLE premium", "SELECT 2", timeout=3)
+    finally:
+        context.cluster.execute("DROP VIEW premium")
+
+
+def format_conversion(type_name: str, *tables: str) -> str:
+    return "; ".join(f"ALTER TABLE {table} ALTER plan TYPE {type_name} USING plan::text::{type_name}" for table in tables)
+
+
+def check_temporary_type_name(context: Context, is_control: bool) -> None:
+    """An earlier migration has reused the view's label. The control replaces the type in one transaction."""
+    steps = ["CREATE TYPE plan_new AS ENUM ('premium', 'enterprise')", format_conversion("plan_new", "t", "history"),
+             "DROP TYPE plan; ALTER TYPE plan_new RENAME TO plan"]
+    run_migration(context, "'premium'", "ALTER TYPE plan RENAME VALUE 'premium' TO 'enterprise'",
+                  "ALTER TYPE plan RENAME VALUE 'pro' TO 'premium'", *(["; ".join(steps)] if is_control else steps),
+                  accepts_refusal=not is_control)
+
+
+def check_other_table_keeps_type(context: Context, is_control: bool) -> None:
+    """A table that the view does not read keeps the old type. The control converts it too."""
+    run_migration(context, "'premium'::plan", "ALTER TYPE plan RENAME TO plan_old; CREATE TYPE plan AS ENUM ('pro', 'premium')",
+                  format_conversion("plan", "t", *["history"] * is_control))
+
+
+run_cases("replaced_enum_changes_view", check_temporary_type_name, check_other_table_keeps_type)
