@@ -394,8 +394,9 @@ final class SourceReplica {
         if (error == null && corruption != null) {
             error = CORRUPTION_PREFIX + corruption;
         } else if (error == null) {
-            error = session == null || replayError != null ? findReportedReplayError() : session.getCheckpointError();
+            error = findReportedReplayError();
         }
+        error = error == null && session != null ? session.getCheckpointError() : error;
         error = error == null ? recovery.findError() : error;
         error = error == null ? ingest.getAdmission().findError(node.getNodeId()) : error;
         error = error == null && group.isLeader() ? checkpointFailures.findError() : error;

@@ -7,6 +7,35 @@ import org.junit.jupiter.api.Test;
 
 class ReplayErrorTest {
     @Test
+    void expiredErrorDoesNotHideACheckpointError() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 1)) {
+            int sourceId = cluster.addSender().sourceId;
+            SimulatedNode node = cluster.getNode(1);
+            cluster.scheduler.runFor(5 * Scheduler.SECOND);
+            node.objectStore.isUnreachable = true;
+            cluster.scheduler.runFor(Scheduler.SECOND);
+            node.kill();
+            node.objectStore.isUnreachable = false;
+            node.maximumBackgroundNanos = Scheduler.SECOND;
+            node.start();
+            cluster.waitUntil("node 1 leads", () -> cluster.findLeader(sourceId) != null);
+            node.objectStore.isUnreachable = true;
+            cluster.senders.getFirst().stop();
+            cluster.scheduler.runFor(2 * Scheduler.SECOND);
+            assertThat(cluster.findSourceError(sourceId)).startsWith("replay on node 1 failed");
+
+            node.objectStore.isUnreachable = false;
+            node.restoreListener = () -> cluster.scheduler.schedule(0, () -> {
+                node.maximumReplayNanos = 100_000 * Scheduler.SECOND;
+                node.maximumBackgroundNanos = 100_000 * Scheduler.SECOND;
+            });
+            cluster.scheduler.runFor(20 * Scheduler.SECOND);
+
+            assertThat(cluster.findSourceError(sourceId)).contains("cannot write a checkpoint");
+        }
+    }
+
+    @Test
     void objectStoreErrorEndsWhileTheRestoredReplicaCatchesUp() {
         try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
             int sourceId = cluster.addSender().sourceId;
