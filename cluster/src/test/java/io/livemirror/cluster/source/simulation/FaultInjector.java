@@ -98,7 +98,10 @@ final class FaultInjector {
             BooleanSupplier isResolved = () -> hasLaterTerm.getAsBoolean() || cluster.isRecovered();
             if (!scheduler.runUntil(isResolved, 15 * Scheduler.SECOND) && isAmbiguous.getAsBoolean()) {
                 scheduler.trace(() -> "sourceId=%d needs recovery".formatted(sourceId));
-                new SimulatedOperator(cluster).recoverSources();
+                SimulatedOperator operator = new SimulatedOperator(cluster);
+                operator.sourceNames =
+                        List.of(cluster.getCatalog().sources().get(sourceId).name());
+                operator.recoverSources();
             }
         });
     }

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A replica's memory is full, and its disk has room for the temporary file of an upload but not for a spill. */
 class FullSpillDiskTest {
@@ -36,8 +36,8 @@ class FullSpillDiskTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 9})
-    void followerRestoresTheCheckpointThatItCannotReach(long seed) {
+    @CsvSource({"1, false", "9, false", "1, true"})
+    void followerRestoresTheCheckpointThatItCannotReach(long seed, boolean keepsLoad) {
         try (SimulatedCluster cluster = new SimulatedCluster(seed, 3)) {
             restartWithoutRoom(cluster.getNode(2));
             SimulatedSender sender = cluster.addSender();
@@ -57,8 +57,7 @@ class FullSpillDiskTest {
 
             cluster.objectStore.failureProbability = 0;
             follower.holdHorizon(Duration.ZERO);
-            // More rows could exhaust the memory again, and start another restore just before the check.
-            sender.generates = false;
+            sender.generates = keepsLoad;
 
             long watermarkMicros = sender.savedWatermarkMicros;
             assertThat(findWatermark(cluster.getNode(2), sender)).isLessThan(watermarkMicros);

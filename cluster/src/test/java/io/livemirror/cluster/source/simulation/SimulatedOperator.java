@@ -19,6 +19,9 @@ final class SimulatedOperator implements RecoveryMembers {
     /** The nodes that run, and that the command's node cannot reach. */
     final Set<Integer> unreachableNodeIds = new HashSet<>();
 
+    /** The sources that {@link #recoverSources} considers, or none for all. */
+    List<String> sourceNames = List.of();
+
     /** Runs before each fence and each order, which take time on a real network. */
     Runnable beforeFence = () -> {};
 
@@ -30,13 +33,13 @@ final class SimulatedOperator implements RecoveryMembers {
         this.cluster = cluster;
     }
 
-    /** Recovers all sources. The checkers tolerate a loss only in a source for which a dry run has announced one. */
+    /** Recovers {@link #sourceNames}. The checkers tolerate a loss only in a source for which a dry run has announced one. */
     List<String> recoverSources(Integer... lostNodeIds) {
         return recoverSources(List.of(lostNodeIds), false);
     }
 
     List<String> recoverSources(List<Integer> lostNodeIds, boolean isFromCheckpoint) {
-        List<String> outcomes = runCommand(new RecoveryRequest(List.of(), lostNodeIds, isFromCheckpoint, true));
+        List<String> outcomes = runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, true));
         List<Integer> losingSourceIds = cluster.getCatalog().sources().keySet().stream()
                 .filter(sourceId -> outcomes.stream()
                         .anyMatch(line ->
@@ -48,7 +51,7 @@ final class SimulatedOperator implements RecoveryMembers {
                 .toList();
         losingSenders.forEach(this::acceptLoss);
         try {
-            return runCommand(new RecoveryRequest(List.of(), lostNodeIds, isFromCheckpoint, false));
+            return runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, false));
         } finally {
             cluster.scheduler.runFor(Scheduler.SECOND);
             losingSenders.forEach(SimulatedSender::reconnect);
