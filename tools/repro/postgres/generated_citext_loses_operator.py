@@ -38,7 +38,8 @@ def sample_hot_row(context: Context, expression: str, is_control: bool) -> None:
                 with suppress(SqlError):
                     row_counts.update(mirror.execute("SELECT status, is_delivered FROM t").rows)
     context.notes.append(f"row_counts={dict(row_counts)}")
-    require(row_counts and set(row_counts) <= EXPECTED_ROWS, f"wrong: row_counts={dict(row_counts)}")
+    require(set(row_counts) <= EXPECTED_ROWS, f"wrong: row_counts={dict(row_counts)}")
+    require(row_counts, "every query was refused")
 
 
 def check_simple_case(context: Context, is_control: bool) -> None:

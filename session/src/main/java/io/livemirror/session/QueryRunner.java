@@ -125,11 +125,16 @@ final class QueryRunner {
     }
 
     private RowSource runWithRestarts(Supplier<RowSource> execution) {
+        long waitStartNanos = 0;
+        boolean isWaiting = false;
         for (int attempt = 1; ; attempt++) {
             try {
                 return execution.get();
             } catch (StatementRestartException exception) {
                 state.transaction.discardSnapshot();
+                waitStartNanos = isWaiting ? waitStartNanos : System.nanoTime();
+                isWaiting |= exception.interruptsMigrationWait();
+                exception.checkMigrationTimeout(System.nanoTime() - waitStartNanos);
                 if (attempt == MAX_ATTEMPT_COUNT) {
                     throw exception;
                 }

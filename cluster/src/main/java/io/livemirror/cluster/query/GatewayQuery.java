@@ -41,7 +41,7 @@ final class GatewayQuery {
     /** A query that ends within this time of its first row, as a key lookup does, needs no lease. */
     private static final long UNLEASED_OUTPUT_MILLIS = 20;
 
-    private static final long MIGRATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    static final long MIGRATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Services services;
     private final QueryRequest request;
@@ -207,8 +207,12 @@ final class GatewayQuery {
                 && System.nanoTime() - deadlineNanos < 0) {
             ClusterWatermarks watermarks = services.node.watermarks();
             SnapshotChooser.waitForAdvance(watermarks, watermarks.getView(), MIGRATION_TIMEOUT_NANOS, task);
-            timestampMicros =
-                    services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
+            try {
+                timestampMicros =
+                        services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
+            } catch (StatementRestartException restart) {
+                throw new StatementRestartException(String.valueOf(restart.getMessage()), true);
+            }
         }
         return waitForAdmission()
                 ? services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task)

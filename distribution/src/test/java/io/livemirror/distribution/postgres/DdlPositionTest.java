@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,6 +215,7 @@ class DdlPositionTest extends MirrorTestBase {
             value = {
                 "to_timestamp($1)::date::text; SET LOCAL TimeZone = 'America/Lima'; SELECT",
                 "extract(hour FROM to_timestamp($1 * 21600)) BETWEEN 9 AND 17; SET LOCAL TimeZone = 'Asia/Tokyo'; SELECT",
+                "extract(epoch FROM to_timestamp($1) + interval '180 days'); SET LOCAL TimeZone = 'America/New_York'; SELECT",
                 "($1 / 3::float8)::text; SET LOCAL extra_float_digits = -3; SELECT",
                 "$1 || current_setting('app.tenant', true); SET LOCAL app.tenant = 'east'; SELECT",
                 "$1::text; SELECT; CREATE OR REPLACE FUNCTION format_label(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT (-$1)::text'"
@@ -245,6 +247,7 @@ class DdlPositionTest extends MirrorTestBase {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "(text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT $1 LIKE 'P%'$$; CREATE EXTENSION pg_trgm",
                 "(citext) RETURNS bool IMMUTABLE RETURN $1 = 'paid'",
                 "(citext) RETURNS bool IMMUTABLE LANGUAGE sql SET search_path = public AS $$SELECT $1 = 'paid'$$",
                 "(citext) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT starts_with(lower($1), 'p')$$",
@@ -256,6 +259,62 @@ class DdlPositionTest extends MirrorTestBase {
             CREATE TABLE job (id int PRIMARY KEY, status citext, paid bool GENERATED ALWAYS AS (is_paid(status)) STORED)""".formatted(definition), "TABLE job");
         assertThat(assertEachSnapshot("TABLE job", "INSERT INTO job VALUES (1, 'PAID')", "DELETE FROM job"))
                 .isZero();
+    }
+
+    @Test
+    void instantWithAnExplicitTimeZoneRefusesNoSnapshot() throws Exception {
+        mirrorTables("""
+            CREATE FUNCTION get_day(due_at timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS $$SELECT (due_at AT TIME ZONE 'UTC')::date$$;
+            CREATE TABLE job (id int PRIMARY KEY, due_at timestamptz, day date GENERATED ALWAYS AS (get_day(due_at)) STORED)""", "TABLE job");
+        assertThat(assertEachSnapshot("SELECT day FROM job", "INSERT INTO job VALUES (1, now())", "DELETE FROM job"))
+                .isZero();
+    }
+
+    @Test
+    void refusalKeepsTheGeneratedValuesOfTheBacklog() throws Exception {
+        int updateCount = 60;
+        mirrorTables("""
+            CREATE FUNCTION format_label(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1 || current_database()::text';
+            CREATE TABLE job (id int PRIMARY KEY, amount int, label text GENERATED ALWAYS AS (format_label(amount)) STORED);
+            INSERT INTO job VALUES (1, 0)""", "TABLE job");
+        runWithoutReadings(() -> {
+            for (int index = 0; index < updateCount; index++) {
+                shard.execute("UPDATE job SET amount = amount + 1; SELECT pg_sleep(0.02)");
+            }
+        });
+        assertEqualAfterLoad(shard, "TABLE job");
+        // A backend reports its statistics when it ends.
+        cluster.execute("DROP SOURCE " + shard.name());
+        waitUntil(() -> assertThat(
+                        shard.queryRows("SELECT 1 FROM pg_stat_activity WHERE application_name = 'livemirror'"))
+                .isEmpty());
+        String lookupCount = shard.queryRows(
+                        "SELECT seq_scan + idx_scan FROM pg_stat_user_tables WHERE relname = 'job'")
+                .getFirst();
+        assertThat(Integer.parseInt(lookupCount)).isBetween(updateCount, 4 * updateCount);
+    }
+
+    @Test
+    void queryFailsIfItsTableKeepsRefusingNewerSnapshots() throws Exception {
+        mirrorTables(CREATE_ITEMS + "; ALTER TABLE item ADD label varchar(1)", "TABLE item");
+        Shard other = createShard();
+        cluster.execute(other.formatCreateSource());
+        waitUntil(() -> cluster.queryRows("TABLE item"));
+        try (Connection blocker = other.connect();
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            // The other source's blocked reading holds the cluster's snapshot before each ALTER.
+            Sql.execute(blocker, "BEGIN; LOCK pg_ts_config");
+            waitForBlockedReading();
+            Future<List<String>> query = null;
+            for (int index = 0; query == null || !query.isDone(); index++) {
+                shard.execute("ALTER TABLE item ALTER label TYPE varchar(%d)".formatted(index + 2));
+                queryMirror(shard, "SELECT 1");
+                query = query == null
+                        ? executor.submit(() -> cluster.queryRows("SELECT count(label) FROM item"))
+                        : query;
+            }
+            assertThatThrownBy(query::get).hasMessageContaining("is incomplete");
+        }
     }
 
     @Test

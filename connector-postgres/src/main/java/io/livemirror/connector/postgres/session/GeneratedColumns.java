@@ -104,6 +104,7 @@ final class GeneratedColumns {
     private final Map<Integer, Column> columns = new HashMap<>();
     private final SortedSet<Integer> inputNumbers = new TreeSet<>();
     private final Set<Integer> lookupXids = new HashSet<>();
+    private final EvaluationChecker checker = new EvaluationChecker();
     private boolean readsOutputs;
     private boolean hasLaterValues;
     private boolean isIrreproducible;
@@ -261,7 +262,7 @@ final class GeneratedColumns {
             if (getColumn(output.number()).isRead
                     && (!isTableLocked
                             || EvaluationChecker.hasExhaustiveVariants(connection, table.oid(), output.number()))
-                    && EvaluationChecker.hasRepeatableFunctions(connection, table.oid(), output.number(), xid)) {
+                    && checker.hasRepeatableFunctions(connection, table.oid(), output.number(), xid)) {
                 numbers.add(output.number());
             }
         }

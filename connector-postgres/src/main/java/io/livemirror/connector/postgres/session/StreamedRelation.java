@@ -38,6 +38,12 @@ final class StreamedRelation {
             @Nullable EnumLabelChecker labels,
             Queue<ByteBuffer> evaluatedBodies) {}
 
+    /** What a {@link Target} was derived from. */
+    private record Definition(
+            FollowedTable table,
+            TableMapping mapping,
+            @Nullable TableSchema schema) {}
+
     final int oid;
     /** Whether the catalog has been read since the message. */
     boolean isChecked;
@@ -53,6 +59,7 @@ final class StreamedRelation {
     private final BitSet identityColumns = new BitSet();
     private long revision = -1;
     private List<Target> targets = List.of();
+    private List<Definition> definitions = List.of();
 
     StreamedRelation(ByteBuffer message) {
         oid = message.getInt();
@@ -122,7 +129,16 @@ final class StreamedRelation {
     List<Target> getTargets(FollowedTables tables) {
         if (revision != tables.getRevision()) {
             revision = tables.getRevision();
-            targets = tables.findTables(oid).stream().map(this::createTarget).toList();
+            List<FollowedTable> followed = tables.findTables(oid);
+            List<Definition> previous = definitions;
+            definitions = followed.stream()
+                    .map(table -> new Definition(table, table.mapping, table.schema))
+                    .toList();
+            // Refusing snapshots is a revision too, which must not discard the evaluated backlog. An unloaded table can
+            // skip changes.
+            if (!definitions.equals(previous) || !followed.stream().allMatch(table -> table.mapping.isLoaded())) {
+                targets = followed.stream().map(this::createTarget).toList();
+            }
         }
         return targets;
     }

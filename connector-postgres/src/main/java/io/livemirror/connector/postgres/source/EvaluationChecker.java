@@ -1,7 +1,11 @@
 package io.livemirror.connector.postgres.source;
 
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks that evaluating a generated column again gives the value that its writer stored, whatever that session's settings were. */
 public final class EvaluationChecker {
@@ -67,9 +71,14 @@ public final class EvaluationChecker {
                     OR NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')),
             interpreted AS MATERIALIZED (
                 SELECT lower(f.body) AS body,
+                       lower(CASE WHEN f.body ~ '--|/\\*|"|\\\\''|\\$\\w*\\$' THEN f.body ELSE regexp_replace(f.body, '''[^'']*''', ' ', 'g') END) AS code,
                        p.prosqlbody IS NULL AND NOT EXISTS (SELECT FROM unnest(p.proconfig) s WHERE starts_with(s, 'search_path=')) AS uses_path,
                        NOT EXISTS (SELECT FROM unnest(p.proconfig) s WHERE starts_with(s, 'TimeZone='))
-                           AND ('timestamptz'::regtype::oid = ANY (p.proargtypes::oid[]) OR f.body ~* 'timestamptz|with time zone|to_timestamp') AS has_instants
+                           AND (f.body ~* 'timestamptz|with time zone|to_timestamp' OR EXISTS (
+                               SELECT FROM unnest(coalesce(p.proallargtypes, p.proargtypes::oid[])) WITH ORDINALITY a (type_oid, number),
+                                    regexp_matches(lower(f.body), '((?:epoch\\s+from|''epoch'',|timezone\\s*\\([^,()]*,)\\s*)?(?:\\w+\\.)?([$\\w]+)(\\s+at\\s+time\\s+zone|\\s+is\\s+(?:not\\s+)?null)?', 'g') m
+                               WHERE type_oid IN (SELECT oid FROM pg_type WHERE 1184 IN (oid, typbasetype, typelem) OR typname ~ '^_?tstz')
+                                 AND m[2] IN ('$' || number, lower(p.proargnames[number])) AND m[1] IS NULL AND m[3] IS NULL)) AS uses_time_zone
                 FROM examined JOIN function f USING (oid) JOIN pg_proc p USING (oid)
                 JOIN pg_language l ON l.oid = f.prolang AND l.lanname IN ('sql', 'plpgsql')),
             word AS MATERIALIZED (
@@ -91,7 +100,7 @@ public final class EvaluationChecker {
      * Tests for a name that a writer's search path can resolve to a user's object, while the connector's raises no error: an
      * overloaded one, or any under an exception handler. The deparsed expression cannot qualify the operator of CASE, NULLIF,
      * IS DISTINCT FROM or a row comparison. Trying another path would run the code of other roles.
-     * It also tests for a field of an instant in the session's time zone, on which the variants can agree by chance.
+     * It also tests for an instant without an explicit time zone, on which the variants can agree by chance.
      */
     private static final String WRITER_DEPENDENCE_QUERY = FUNCTION_TEXTS + """
             , object AS (
@@ -102,9 +111,7 @@ public final class EvaluationChecker {
             SELECT (EXISTS (
                 SELECT FROM word JOIN object o ON lower(o.name) = word.name WHERE uses_path AND (is_call OR kind <> 'f')
                 GROUP BY kind, o.name HAVING bool_or(o.oid >= 16384) AND bool_or(o.oid < 16384 OR tolerates_absence))
-            OR EXISTS (
-                SELECT FROM interpreted WHERE has_instants AND body !~ 'at\\s+time\\s+zone|timezone'
-                  AND body ~ '(extract|date_part)(?!\\W+epoch)|date_trunc(?![^()]*,[^()]*,)|to_char|(::|\\mas\\s)\\s*(date|time|timestamp)\\M(?!\\s+with\\M)')
+            OR EXISTS (SELECT FROM interpreted WHERE uses_time_zone)
             OR EXISTS (
                 SELECT FROM pg_attrdef WHERE adrelid = ?::int4::oid AND adnum = ?
                   AND adbin::text ~ '(DISTINCT|NULLIF)EXPR :opno \\d{5}|OPEXPR :opno \\d{5}[^}]*CASETESTEXPR|:opnos \\(o[ \\d]* \\d{5}')
@@ -113,8 +120,8 @@ public final class EvaluationChecker {
                 WHERE uses_path AND o.oid >= 16384
                   AND (oprleft < 16384 OR oprleft IN (TABLE used_type)) AND (oprright < 16384 OR oprright IN (TABLE used_type))
                   AND (oprname IN (SELECT oprname FROM pg_operator WHERE oid < 16384) OR EXISTS (SELECT FROM word WHERE tolerates_absence))
-                  AND (strpos(replace(regexp_replace(body, ':=|operator\\s*\\(\\S+\\.[^)]*\\)', '', 'g'), '!=', '<>'), oprname) > 0
-                       OR (oprname ~ '^[!<>=~*]+$' AND body ~ '\\m(i?like|similar|in|between|distinct|nullif|using|natural)\\M|\\mcase\\M(?!\\s+when)'))))::text""";
+                  AND (strpos(replace(regexp_replace(code, ':=|operator\\s*\\(\\S+\\.[^)]*\\)', '', 'g'), '!=', '<>'), oprname) > 0
+                       OR (oprname ~ '^[!<>=~*]+$' AND code ~ '\\m(i?like|similar|in|between|distinct|nullif|using|natural)\\M|\\mcase\\M(?!\\s+when)'))))::text""";
 
     /** Tests for a value or a literal that a setting changes, if the variants have only some of that setting's values. */
     private static final String UNTRIED_SETTINGS_QUERY = FUNCTION_TEXTS + """
@@ -122,7 +129,31 @@ public final class EvaluationChecker {
                  OR EXISTS (SELECT FROM used_type JOIN pg_type USING (oid)
                             WHERE typcategory IN ('D', 'T') OR typname IN ('tsvector', 'tsquery', 'money', 'xml')))::text""";
 
-    private EvaluationChecker() {}
+    private static final String OBJECTS_CHECKSUM_QUERY = Stream.of(
+                    "pg_proc", "pg_operator", "pg_type", "pg_collation", "pg_ts_config", "pg_attrdef")
+            .map(catalog -> CatalogVersion.formatChecksum(catalog + " WHERE oid >= 16384"))
+            .collect(Collectors.joining(", ", "SELECT ROW(", ")::text"));
+
+    /** By table OID and {@code attnum}, the results of {@link #WRITER_DEPENDENCE_QUERY} under {@link #objectsChecksum}. */
+    private final Map<List<Integer>, Boolean> writerDependences = new HashMap<>();
+
+    private String objectsChecksum = "";
+
+    private boolean dependsOnWriter(SourceConnection connection, int tableOid, int columnNumber) throws SQLException {
+        String checksum = connection.queryText(OBJECTS_CHECKSUM_QUERY);
+        if (!checksum.equals(objectsChecksum)) {
+            objectsChecksum = checksum;
+            writerDependences.clear();
+        }
+        List<Integer> key = List.of(tableOid, columnNumber);
+        Boolean isDependent = writerDependences.get(key);
+        if (isDependent == null) {
+            isDependent = Boolean.parseBoolean(
+                    connection.queryText(WRITER_DEPENDENCE_QUERY, tableOid, columnNumber, tableOid, columnNumber));
+            writerDependences.put(key, isDependent);
+        }
+        return isDependent;
+    }
 
     /** Returns whether {@link #isIndependentOfSettings} tries each setting that can change the column's functions. */
     public static boolean hasExhaustiveVariants(SourceConnection connection, int tableOid, int columnNumber)
@@ -131,7 +162,7 @@ public final class EvaluationChecker {
     }
 
     /** Returns whether the column's functions are older than transaction {@code xid}, and use no state of a session, such as its search path. */
-    public static boolean hasRepeatableFunctions(SourceConnection connection, int tableOid, int columnNumber, int xid)
+    public boolean hasRepeatableFunctions(SourceConnection connection, int tableOid, int columnNumber, int xid)
             throws SQLException {
         return Boolean.parseBoolean(connection.queryText(
                         FUNCTIONS_QUERY,
@@ -140,8 +171,7 @@ public final class EvaluationChecker {
                         Integer.toUnsignedString(xid),
                         SESSION_STATE_PATTERN,
                         SESSION_STATE_PATTERN))
-                && !Boolean.parseBoolean(
-                        connection.queryText(WRITER_DEPENDENCE_QUERY, tableOid, columnNumber, tableOid, columnNumber));
+                && !dependsOnWriter(connection, tableOid, columnNumber);
     }
 
     /** Returns whether {@code query} has the same rows under other settings, in the open REPEATABLE READ transaction. */
