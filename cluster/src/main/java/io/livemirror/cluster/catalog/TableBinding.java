@@ -1,5 +1,6 @@
 package io.livemirror.cluster.catalog;
 
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
 import java.util.List;
 import java.util.Set;
@@ -56,6 +57,12 @@ public record TableBinding(
                 .mapToInt(Column::columnId)
                 .findFirst()
                 .orElse(0);
+    }
+
+    /** Returns whether the source fills {@code mirrored} from a column of exactly its type. */
+    public boolean hasType(ColumnSchema mirrored) {
+        Column column = findColumn(mirrored.id());
+        return column != null && column.type.equals(mirrored.type());
     }
 
     public TableBinding withReleasedColumnIds(Set<Integer> columnIds) {

@@ -45,20 +45,15 @@ final class DroppedBindings {
             origin.droppedSourceNames.remove(BindingRegistry.formatName(table));
         }
         for (ColumnSchema column : table.columns()) {
-            if (hasType(binding, column)
+            if (binding.hasType(column)
                     && origin.bindings.entrySet().stream()
                             .noneMatch(other ->
                                     !Objects.requireNonNull(catalog.sources().get(other.getKey()))
                                                     .staged()
-                                            && hasType(other.getValue(), column))) {
+                                            && other.getValue().hasType(column))) {
                 origin.outdatedTypeColumnIds.add(column.id());
             }
         }
         editor.putOrigin(table.id(), origin.build());
-    }
-
-    private static boolean hasType(TableBinding binding, ColumnSchema column) {
-        TableBinding.Column bound = binding.findColumn(column.id());
-        return bound != null && bound.type().equals(column.type());
     }
 }

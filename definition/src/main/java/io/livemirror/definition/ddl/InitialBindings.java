@@ -31,6 +31,7 @@ public final class InitialBindings {
                 || !catalog.bindings()
                         .findTableIds(name, catalog.sources().keySet())
                         .isEmpty()
+                || (!stored.droppedSourceNames().isEmpty() && catalog.bindings().findDroppedSourceTableId(name) != 0)
                 || (!hasOrigin && before.tables().containsKey(tableId) && hasUnboundSource(before))) {
             return;
         }

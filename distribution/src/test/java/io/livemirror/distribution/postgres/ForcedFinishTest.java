@@ -96,6 +96,25 @@ class ForcedFinishTest {
     }
 
     @Test
+    void viewFollowsABackfillWhoseDeferredReadingsAreLost() throws Exception {
+        cluster.execute("CREATE VIEW report AS SELECT amount FROM item");
+        try {
+            waitForReading("ALTER TABLE item ADD total bigint", "marker");
+            shard.execute(
+                    "UPDATE item SET total = amount + 1",
+                    "ALTER TABLE item DROP amount",
+                    "ALTER TABLE item RENAME total TO amount");
+            shard.execute(
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'livemirror'");
+            signalSender("CONT");
+            waitUntil(() -> cluster.execute(shard.formatBarrier() + "; TABLE item"));
+            assertThat(cluster.queryRows("TABLE report")).containsExactly("11", "11");
+        } finally {
+            cluster.execute("DROP VIEW report");
+        }
+    }
+
+    @Test
     void deferredReadingsSpareAReload() throws Exception {
         shard.execute("ALTER TABLE item DROP amount", "INSERT INTO item VALUES (2)");
         waitForPolls();

@@ -25,6 +25,61 @@ class SourceReplacementTest extends MirrorTestBase {
     }
 
     @Test
+    void renameWhileThePublicationIsDroppedIsFollowed() throws Exception {
+        shard.execute(CREATE_ITEM.formatted("int, secret text"));
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE item");
+        cluster.execute("ALTER TABLE item DROP secret");
+        shard.execute("ALTER TABLE item ADD note text DEFAULT 'a'");
+        assertEqualAfterLoad(shard, "SELECT note FROM item");
+        cluster.execute("CREATE VIEW report AS SELECT note FROM item");
+        shard.execute("DROP PUBLICATION mirror");
+        assertTableFails(shard, "item", "publication");
+        shard.execute(
+                "ALTER TABLE item RENAME secret TO iban; ALTER TABLE item RENAME note TO remark; CREATE PUBLICATION mirror FOR ALL TABLES");
+        waitUntilEqual(shard, "SELECT remark FROM item");
+        assertThat(queryMirror(shard, "TABLE item")).containsExactly("1|7|a");
+        assertThat(queryMirror(shard, "TABLE report")).containsExactly("a");
+    }
+
+    @Test
+    void renameWhileTheSlotIsDroppedIsFollowed() throws Exception {
+        mirrorItem(shard, "int", false);
+        shard.execute("ALTER TABLE item ADD note text DEFAULT 'a'");
+        assertEqualAfterLoad(shard, "SELECT note FROM item");
+        cluster.execute("CREATE VIEW report AS SELECT note FROM item");
+        waitUntil(
+                () -> shard.execute(
+                        "SELECT pg_terminate_backend(active_pid, 100), pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()"));
+        waitUntil(() -> assertThat(queryStatus(shard, "error")).contains("RELOAD"));
+        shard.execute("ALTER TABLE item RENAME note TO remark");
+        cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
+        waitUntilEqual(shard, "SELECT remark FROM item");
+        assertThat(queryMirror(shard, "TABLE report")).containsExactly("a");
+    }
+
+    @Test
+    void tableLosesTheTypeOfAShardThatHasLeftIt() throws Exception {
+        Shard other = mirrorItem(createShard(), "numeric", false);
+        mirrorItem(shard, "int", false);
+        other.execute("DROP TABLE item");
+        assertTableFails(other, "item", "no longer published");
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(other.name()));
+        waitUntilEqual(shard, "SELECT weight / 2 FROM item");
+    }
+
+    @Test
+    void sourceThatIsCreatedAgainKeepsTheOperatorsReuseOfAName() throws Exception {
+        shard.execute("CREATE TABLE new_item (id int PRIMARY KEY); INSERT INTO new_item VALUES (2)");
+        mirrorItem(shard, "int", false);
+        cluster.execute("ALTER TABLE item RENAME TO old_item; ALTER TABLE new_item RENAME TO item");
+        cluster.execute("DROP SOURCE " + shard.name());
+        cluster.execute(shard.formatCreateSource());
+        waitUntil(() -> queryMirror(shard, "SELECT FROM item, old_item"));
+        assertThat(queryMirror(shard, "SELECT * FROM item, old_item")).containsExactly("2|1|7");
+    }
+
+    @Test
     void tableLosesTheTypeOfADroppedSource() throws Exception {
         Shard other = mirrorItem(createShard(), "numeric", false);
         mirrorItem(shard, "int", false);

@@ -81,6 +81,7 @@ final class ColumnMatcher {
         transientNames.forEach(this::followTransientName);
         listUnmatched().forEach(this::addColumn);
         table.columns().forEach(this::recordLineage);
+        recordUnsavedRename();
         recordMoves();
         recordPreviousColumns();
         table.columns().forEach(this::recordRename);
@@ -245,6 +246,31 @@ final class ColumnMatcher {
         if (!getPreviousName(column).equals(column.name())) {
             lineage.lostNames.put(previousId, getPreviousName(column));
             lineage.successors.put(column.name(), new ColumnLineage.Successor(previousId, columnId));
+        }
+    }
+
+    /** Finds a renamed column whose addition is in the catalog, but was not in the log when the last session ended. */
+    private void recordUnsavedRename() {
+        TableMapping saved = previous;
+        if (saved == null || !saved.isLoaded()) {
+            return;
+        }
+        List<TableBinding.Column> unsaved = new ArrayList<>(mirrored.oldBinding.columns());
+        unsaved.removeIf(column -> column.columnId() == 0
+                || referencedIds.containsValue(column.columnId())
+                || saved.columnIds().containsValue(column.columnId()));
+        List<PublishedColumn> added = new ArrayList<>(table.columns());
+        added.removeIf(column -> column.number() <= saved.source().maxColumnNumber());
+        // Without a gap in the new numbers, each unsaved column still exists.
+        boolean hasNoGap =
+                added.size() == table.maxColumnNumber() - saved.source().maxColumnNumber();
+        added.removeIf(column -> unsaved.removeIf(other -> other.name().equals(column.name())));
+        if (hasNoGap && unsaved.size() == 1 && added.size() == 1) {
+            lineage.successors.put(
+                    added.getFirst().name(),
+                    new ColumnLineage.Successor(
+                            unsaved.getFirst().columnId(),
+                            columnIds.getOrDefault(added.getFirst().number(), 0)));
         }
     }
 

@@ -36,8 +36,6 @@ public final class DivergedMappings {
     /** The highest OID of a table or an enum value that the server still has. It cannot have reused a lower one. */
     private long maxKeptOid;
 
-    private boolean keepsPublication;
-
     /** The {@code xmin} of each column that has kept it under another name, which a rename would not have. */
     private final Set<Integer> reusedXids = new HashSet<>();
 
@@ -53,7 +51,6 @@ public final class DivergedMappings {
     }
 
     private void compareTables(PublishedTable old, PublishedTable current) {
-        keepsPublication |= old.membership().equals(current.membership());
         for (PublishedColumn column : old.columns()) {
             PublishedColumn kept = current.findColumn(column.number());
             if (kept != null
@@ -75,7 +72,7 @@ public final class DivergedMappings {
 
     /** Returns false for a database whose objects were created again, as from a dump. */
     public boolean hasCommonHistory() {
-        return keepsPublication && !keptXids.isEmpty() && Collections.disjoint(keptXids, reusedXids);
+        return !keptXids.isEmpty() && Collections.disjoint(keptXids, reusedXids);
     }
 
     /** Negates each enum value's OID that the server can have reused, so that no other label counts as its rename. */

@@ -282,6 +282,19 @@ public final class PublicationReconciler {
 
     private void claimByName(List<PublishedTable> tables) {
         for (PublishedTable table : tables) {
+            int namesakeId = findNamesakeId(table);
+            // An operator can have given the name to another of the dropped source's tables.
+            if (getPreviousTableId(table) == 0
+                    && findTableIds(table).isEmpty()
+                    && (namesakeId == 0
+                            || !base.bindings()
+                                    .getOrigin(namesakeId)
+                                    .droppedSourceNames()
+                                    .isEmpty())) {
+                claimTable(table, base.bindings().findDroppedSourceTableId(table.formatName()));
+            }
+        }
+        for (PublishedTable table : tables) {
             claimTable(
                     table,
                     findTableIds(table).containsValue(findNamesakeId(table))
@@ -293,9 +306,6 @@ public final class PublicationReconciler {
             findTableIds(table).values().forEach(tableId -> claimTable(table, tableId));
             claimTable(table, findNamesakeId(table));
         }
-        tables.stream()
-                .filter(table -> !tableIdsByOid.containsKey(table.oid()) && getPreviousTableId(table) == 0)
-                .forEach(table -> claimTable(table, base.bindings().findDroppedSourceTableId(table.formatName())));
     }
 
     private int findNamesakeId(PublishedTable table) {
@@ -497,6 +507,12 @@ public final class PublicationReconciler {
                 origin.validFromMicros.remove(input.sourceId, TableOrigin.UNSEEN);
                 TableBinding removed = origin.bindings.remove(input.sourceId);
                 if (removed != null) {
+                    TableDefinition table = base.tables().get(tableId);
+                    if (table != null && !isStaged() && base.features().hasLevel2()) {
+                        table.schema().columns().stream()
+                                .filter(removed::hasType)
+                                .forEach(column -> origin.outdatedTypeColumnIds.add(column.id()));
+                    }
                     // Otherwise the mirrored table would seem to have a name that an operator chose.
                     if (!origin.bindings.isEmpty()
                             && origin.bindings.values().stream()

@@ -135,9 +135,11 @@ final class StreamOpener {
         ServerIdentity newIdentity = ServerIdentity.read(replication, slot);
         if (state != null && !state.identity().systemId().equals(newIdentity.systemId())) {
             discardOids(mappings);
-        } else if (state != null
-                && mayHaveLostDdl(replication, state, newIdentity, saved.offset(), savedMicros, hadSlot)) {
-            forgetReusableNumbers(mappings, reader.readPublication());
+        } else if (state != null) {
+            boolean mayHaveLostDdl = mayHaveLostDdl(replication, state, newIdentity, saved.offset(), savedMicros);
+            if (mayHaveLostDdl || !hadSlot) {
+                forgetReusableNumbers(mappings, reader.readPublication(), mayHaveLostDdl);
+            }
         }
         state = new MappingState(newIdentity, mappings);
         SenderPosition position = new SenderPosition(startLsn, context.store().writeState(state, saved.stateId()));
@@ -148,34 +150,28 @@ final class StreamOpener {
     }
 
     /** Removes the OIDs and column numbers that can now stand for other objects, from {@code mappings} and from the catalog. */
-    private void forgetReusableNumbers(Map<String, TableMapping> mappings, Publication publication)
-            throws SQLException {
+    private void forgetReusableNumbers(
+            Map<String, TableMapping> mappings, Publication publication, boolean mayHaveLostDdl) throws SQLException {
         DivergedMappings diverged = new DivergedMappings(mappings, publication);
         // Servers from one machine image share their system identifier.
-        if (diverged.hasCommonHistory()) {
+        if (!diverged.hasCommonHistory()) {
+            discardOids(mappings);
+        } else if (mayHaveLostDdl) {
             diverged.forgetUnprovenNumbers(control);
             diverged.forgetUnprovenLabels();
             context.catalogs().update(editor -> diverged.renumberMovedColumns(editor, context.sourceId()));
-        } else {
-            discardOids(mappings);
         }
     }
 
     /** Returns whether the server can lack DDL that {@code state} has. {@code savedMicros} is the watermark before the reload. */
     private boolean mayHaveLostDdl(
-            SourceConnection replication,
-            MappingState state,
-            ServerIdentity identity,
-            long savedLsn,
-            long savedMicros,
-            boolean hadSlot)
+            SourceConnection replication, MappingState state, ServerIdentity identity, long savedLsn, long savedMicros)
             throws SQLException {
         if (savedLsn == NO_LSN) {
             return true;
         }
         if (identity.timeline() == state.identity().timeline()) {
-            return !hadSlot
-                    || ServerIdentity.readStartMicros(control) > savedMicros
+            return ServerIdentity.readStartMicros(control) > savedMicros
                     || ReplicationSlot.parseLsn(control.queryText("SELECT pg_current_wal_lsn()")) < savedLsn;
         }
         Catalog catalog = context.catalogs().getCatalog();
