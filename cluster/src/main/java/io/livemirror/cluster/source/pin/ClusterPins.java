@@ -61,7 +61,9 @@ public final class ClusterPins implements MessageReceiver {
     private final GatewayMonitor monitor = new GatewayMonitor();
     private final SortedMap<Integer, ReplicaPins> replicas = new TreeMap<>();
     private final Map<Long, LeaseConfirmation> confirmations = new HashMap<>();
-    private final Set<Long> revokedTimestamps = new HashSet<>();
+    /** By the id of each revoked lease. While the watermark is constant, later leases have the same timestamp. */
+    private final Map<Long, Long> revokedTimestamps = new HashMap<>();
+
     private final SilentPeerLeases silentPeers;
     /** The ids of the revoked leases among those that any node holds for silent peers. */
     private final Set<Long> revokedLeaseIds = new HashSet<>();
@@ -244,7 +246,9 @@ public final class ClusterPins implements MessageReceiver {
                 .mapToLong(PinStatus::timestampMicros)
                 .min();
         if (oldest.isPresent()) {
-            revokedTimestamps.add(oldest.getAsLong());
+            leasesByTimestamp
+                    .getOrDefault(oldest.getAsLong(), List.of())
+                    .forEach(lease -> revokedTimestamps.put(lease.id(), lease.timestampMicros()));
             replicas.forEach((sourceId, replica) -> applyLeases(sourceId, replica, List.of(oldest.getAsLong())));
         }
         revokedLeaseIds.clear();
@@ -266,8 +270,9 @@ public final class ClusterPins implements MessageReceiver {
         for (int gatewayId : listRunningGatewayIds()) {
             for (SnapshotLease lease : table.getLeases(gatewayId)) {
                 replicas.forEach((sourceId, replica) -> {
-                    ReplicaPins.Hold hold =
-                            lease.sourceIds().get(sourceId) ? replica.holds.get(lease.timestampMicros()) : null;
+                    ReplicaPins.Hold hold = lease.sourceIds().get(sourceId) && !isRevoked(lease)
+                            ? replica.holds.get(lease.timestampMicros())
+                            : null;
                     if (hold != null
                             && (hold.pin != null || (hold.isDurable && hold.refusal != PinResult.Refusal.DISCARDED))) {
                         ReplicaPins.SharedPin shared = hold.pin;
@@ -429,7 +434,7 @@ public final class ClusterPins implements MessageReceiver {
         Set<Long> changedTimestamps = new TreeSet<>();
         previous.forEach((gatewayId, leases) ->
                 indexChanges(leases, appliedLeases.getOrDefault(gatewayId, List.of()), changedTimestamps));
-        revokedTimestamps.retainAll(leasesByTimestamp.keySet());
+        revokedTimestamps.keySet().retainAll(startMicrosByLeaseId.keySet());
         replicas.forEach((sourceId, replica) -> applyLeases(sourceId, replica, changedTimestamps));
         if (unheardPeerIds.isEmpty()) {
             durableTimestamps = listDurableTimestamps(false);
@@ -478,7 +483,7 @@ public final class ClusterPins implements MessageReceiver {
     }
 
     private boolean isRevoked(SnapshotLease lease) {
-        return revokedTimestamps.contains(lease.timestampMicros())
+        return revokedTimestamps.containsKey(lease.id())
                 || (lease.sourceIds().isEmpty() && revokedLeaseIds.contains(lease.id()));
     }
 
@@ -506,7 +511,7 @@ public final class ClusterPins implements MessageReceiver {
             return pinned;
         }
         if (hold == null || !hold.isDurable) {
-            if (revokedTimestamps.contains(timestampMicros)) {
+            if (revokedTimestamps.containsValue(timestampMicros)) {
                 return PinResult.Refusal.REVOKED;
             }
             return unheardPeerIds.isEmpty() ? PinResult.Refusal.DISCARDED : PinResult.Refusal.UNAVAILABLE;

@@ -52,6 +52,18 @@ class OverlappingLeasesTest {
     }
 
     @Test
+    void leaseThatStartsAfterARevocationIsPinned() {
+        pins.revokeOldestPin(MIN_REVOKED_AGE);
+        addLease(3);
+        cluster.scheduler.runFor(Scheduler.SECOND);
+
+        assertThat(pins.isLeased(1)).isFalse();
+        assertThat(pins.isLeased(3)).isTrue();
+        assertThat(pins.listPins()).map(PinStatus::retainedBytes).containsExactly(0L);
+        assertThat(pins.revokeOldestPin(MIN_REVOKED_AGE)).isEmpty();
+    }
+
+    @Test
     void newLeaseIsRevokedByItsOwnAge() {
         removeOldLease();
         assertThat(pins.revokeOldestPin(MIN_REVOKED_AGE)).isEmpty();
