@@ -44,6 +44,13 @@ public final class MemoryVotes {
         return hasPeerWithFlag(MemberFlags.LACKS_MEMORY);
     }
 
+    /** Returns whether a peer has reserved the next entry without appending it, and so can be waiting for this member's reservation. */
+    public boolean isOwnReservationAwaited() {
+        return MemberFlags.contains(flags, MemberFlags.CHECKS_MEMORY)
+                && hasPeerWithFlag(MemberFlags.RESERVED_NEXT_ENTRY)
+                && !hasPeerAhead();
+    }
+
     public boolean hasMostlyUsedPeer() {
         return hasPeerWithFlag(MemberFlags.MEMORY_MOSTLY_USED);
     }

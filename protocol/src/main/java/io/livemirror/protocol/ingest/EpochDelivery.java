@@ -163,7 +163,17 @@ final class EpochDelivery {
                     && missing.number() > savedNumber) {
                 member.rewindCount++;
                 member.sentNumber = missing.number() - 1;
+            } else if (member.nodeId == nodeId && missing.rewindCount() == StreamMessage.Missing.SINGLE_ITEM) {
+                sendSingleItem(member, missing.number());
             }
+        }
+    }
+
+    /** The poll tells the member that no further item follows. */
+    private void sendSingleItem(Member member, long number) {
+        if (!member.isActive && number > savedNumber && number <= getLastNumber()) {
+            network.trySend(member.nodeId, addresser.apply(unsavedItems.get((int) (number - savedNumber - 1))));
+            sendPoll(member);
         }
     }
 

@@ -75,7 +75,10 @@ public sealed interface StreamMessage {
             implements StreamMessage {}
 
     /** Answers a {@link Poll}: the member lacks the item with {@code number}. */
-    record Missing(long epochId, long number, int rewindCount) implements StreamMessage {}
+    record Missing(long epochId, long number, int rewindCount) implements StreamMessage {
+        /** The {@code rewindCount} with which a member that is left out asks for one item, without a poll. Release 0.3.0 ignores it. */
+        public static final int SINGLE_ITEM = -1;
+    }
 
     /** Asks the sender to number the leader's next control entry, which {@code token} holds and authenticates. */
     record Control(long epochId, long controlNumber, byte[] token) implements StreamMessage {}

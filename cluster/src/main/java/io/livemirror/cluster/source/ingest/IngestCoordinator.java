@@ -174,6 +174,7 @@ public final class IngestCoordinator {
             if (next == null) {
                 if (!stream.expectsNextItem()) {
                     group.requestRelays();
+                    stream.requestAwaitedItem(group, tail.getState().epoch());
                 }
                 break;
             }

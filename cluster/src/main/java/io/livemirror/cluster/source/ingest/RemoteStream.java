@@ -34,6 +34,7 @@ final class RemoteStream {
     private long queuedBytes;
     private long reportedNumber;
     private long refusedNumber;
+    private long requestedNumber;
     private boolean hasReportedEnd;
     private boolean hasGap;
     private boolean isLeftOut;
@@ -107,6 +108,18 @@ final class RemoteStream {
         return items.get(epoch.itemCount() + 1);
     }
 
+    /** Asks the sender for the item that follows {@code epoch}, if no peer relays it until this member has reserved its memory. */
+    void requestAwaitedItem(RaftGroup group, Epoch epoch) {
+        boolean isAwaited = isLeftOut
+                && epoch.open().epochId() == epochId
+                && group.getMemoryVotes().isOwnReservationAwaited();
+        long number = isAwaited ? epoch.itemCount() + 1 : 0;
+        if (isAwaited && number != requestedNumber) {
+            sendMessage(new StreamMessage.Missing(epochId, number, StreamMessage.Missing.SINGLE_ITEM));
+        }
+        requestedNumber = number;
+    }
+
     void refuseItem(StreamMessage.Item item, LivemirrorException error, boolean isTemporary) {
         if (refusedNumber != item.number() || poll != null) {
             refusedNumber = item.number();
@@ -161,6 +174,7 @@ final class RemoteStream {
             discardItems();
             reportedNumber = 0;
             refusedNumber = 0;
+            requestedNumber = 0;
             hasReportedEnd = false;
         }
     }

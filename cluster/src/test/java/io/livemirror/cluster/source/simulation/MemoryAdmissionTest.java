@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -108,6 +109,31 @@ class MemoryAdmissionTest {
                 + (stoppedNodeId == 0 ? 0 : cluster.options.log().electionTimeoutNanos());
         assertThat(cluster.scheduler.runUntil(() -> client.savedSequence == 1, timeoutNanos))
                 .isTrue();
+    }
+
+    @Test
+    void relayedSenderNeedsNoTimeoutForManyTables() {
+        int sourceId = cluster.createSource(true);
+        List<TableSchema> tables = createTables(150);
+        cluster.waitUntil("the replicas serve", cluster::isSettled);
+        SimulatedClient client = new SimulatedClient(cluster, sourceId);
+        cluster.waitUntil("the stream is open", () -> client.opened != null);
+        // The bandwidth suffices for two of the three copies.
+        client.itemNanos = 10 * Scheduler.MILLISECOND;
+        ChangeBatchBuilder builder = client.createBuilder(0, 0);
+        int warmUpCount = 100;
+
+        for (int sequence = 1; sequence < warmUpCount + 5 * tables.size(); sequence++) {
+            ChangeRow row = new ChangeRow(tables.get(Math.max(0, sequence - warmUpCount) / 5));
+            row.setLong(0, sequence);
+            builder.beginTransaction(sequence, cluster.scheduler.getWallMicros());
+            builder.insert(row);
+            builder.commit();
+            builder.flush();
+            cluster.scheduler.runFor(20 * Scheduler.MILLISECOND);
+
+            assertThat(sequence - client.savedSequence).isLessThan(50);
+        }
     }
 
     private List<TableSchema> createTables(int tableCount) {
