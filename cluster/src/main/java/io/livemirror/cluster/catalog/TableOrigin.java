@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *     source's log can lack that move after a restart. Empty below feature level 2.
  * @param droppedSourceNames the table's names on dropped sources, until an active source has reconciled it; empty below feature level 2
  * @param outdatedTypeColumnIds the columns whose type is only that of a dropped or a staged source; empty below feature level 2
+ * @param columnAliases by a name on the sources that no visible column has, the name that an operator gave it; empty below feature level 2
  */
 public record TableOrigin(
         List<Group> groups,
@@ -54,13 +55,14 @@ public record TableOrigin(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> droppedSourceColumnIds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> movedColumnIds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> droppedSourceNames,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> outdatedTypeColumnIds) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> outdatedTypeColumnIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> columnAliases) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
     public static final TableOrigin EMPTY = new TableOrigin(
             List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(), Map.of(),
-            Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), Set.of());
+            Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), Set.of(), Map.of());
 
     public TableOrigin {
         replacements = Objects.requireNonNullElse(replacements, Map.of());
@@ -70,6 +72,7 @@ public record TableOrigin(
         movedColumnIds = Objects.requireNonNullElse(movedColumnIds, Map.of());
         droppedSourceNames = Objects.requireNonNullElse(droppedSourceNames, Set.of());
         outdatedTypeColumnIds = Objects.requireNonNullElse(outdatedTypeColumnIds, Set.of());
+        columnAliases = Objects.requireNonNullElse(columnAliases, Map.of());
     }
 
     /** The sources that have one binding. */
@@ -93,6 +96,7 @@ public record TableOrigin(
         public final Map<Integer, Map<Integer, Integer>> movedColumnIds;
         public final Set<String> droppedSourceNames;
         public final Set<Integer> outdatedTypeColumnIds;
+        public final Map<String, String> columnAliases;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -113,6 +117,7 @@ public record TableOrigin(
             movedColumnIds = new HashMap<>(origin.movedColumnIds);
             droppedSourceNames = new HashSet<>(origin.droppedSourceNames);
             outdatedTypeColumnIds = new HashSet<>(origin.outdatedTypeColumnIds);
+            columnAliases = new HashMap<>(origin.columnAliases);
             Set<Integer> sourceIds = catalog.sources().keySet();
             bindings.keySet().retainAll(sourceIds);
             revertMicros.keySet().retainAll(sourceIds);
@@ -159,7 +164,8 @@ public record TableOrigin(
                     Set.copyOf(droppedSourceColumnIds),
                     Map.copyOf(movedColumnIds),
                     Set.copyOf(droppedSourceNames),
-                    Set.copyOf(outdatedTypeColumnIds));
+                    Set.copyOf(outdatedTypeColumnIds),
+                    Map.copyOf(columnAliases));
         }
     }
 

@@ -85,7 +85,11 @@ final class BindingChecker {
                 problem = findMissingColumn(binding, defaultedColumnIds);
                 problem = problem != null ? problem : findPossibleRename(origin, source.id(), binding, columnIds);
             }
-            if (origin.awaitedSourceIds().contains(source.id())) {
+            if (origin.awaitedSourceIds().contains(source.id())
+                    && origin.groups().isEmpty()) {
+                problem =
+                        "no source publishes it any more, and this one can have it under another name; drop the mirrored table, or run ALTER SOURCE ... RELOAD TABLE to keep it without this source's rows";
+            } else if (origin.awaitedSourceIds().contains(source.id())) {
                 problem =
                         "another source got it in a migration that renamed a table; run that migration on this source too, or run ALTER SOURCE ... RELOAD TABLE if it will not have the table"
                                 + (source.finished()

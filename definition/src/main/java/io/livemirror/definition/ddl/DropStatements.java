@@ -47,6 +47,7 @@ final class DropStatements {
             Exclusions.recordDrops(catalog, editor, objectIds);
             SourceDefaults.recordDrops(catalog, editor);
             DroppedBindings.recordDrops(catalog, editor);
+            OrphanedTables.checkDroppedSources(catalog, editor, notices);
             for (RoleDefinition role : editor.getCatalog().roles().values()) {
                 List<Grant> grants = role.grants().stream()
                         .filter(grant -> !objectIds.contains(grant.objectId()))

@@ -162,6 +162,7 @@ public final class SourceStatements {
             editor.createSource(name, staged, origin);
             int sourceId = CatalogObjects.getSource(editor.getCatalog(), name).id();
             publishedTables.forEach(table -> InitialBindings.recordNames(before, editor, sourceId, table));
+            OrphanedTables.checkCreatedTables(before, editor, sourceId, notices);
         });
     }
 

@@ -145,6 +145,22 @@ final class MirroredTable {
         return retiredIds;
     }
 
+    /** Returns the columns that only dropped sources have filled, if a new one among {@code filledIds} can be their new name. */
+    List<Integer> listOrphanedColumnIds(Set<Integer> filledIds) {
+        if (editor.getColumns().stream()
+                .noneMatch(column -> HiddenColumns.isHidden(column)
+                        && filledIds.contains(column.id())
+                        && !origin.sourceColumnNames.containsKey(column.id()))) {
+            return List.of();
+        }
+        return origin.sourceColumnNames.keySet().stream()
+                .filter(columnId -> !filledIds.contains(columnId)
+                        && !releasedColumnIds.contains(columnId)
+                        && !definition.schema().keyColumnIds().contains(columnId)
+                        && listBoundColumns(listPeerBindings(), columnId).isEmpty())
+                .toList();
+    }
+
     /** Records that the reconciling source now fills {@code columnId} from another of its columns. */
     void recordReplacement(int columnId) {
         if (catalog.features().hasLevel2()) {
@@ -195,6 +211,7 @@ final class MirroredTable {
             if ((isReleased || HiddenColumns.isHidden(column))
                     && listBoundColumns(all, columnId).isEmpty()
                     && !keyColumnIds.contains(columnId)) {
+                recordAlias(column);
                 editor.dropColumn(column.name());
             } else if (isReleased) {
                 hideColumn(column);
@@ -208,6 +225,8 @@ final class MirroredTable {
                         || isNameReused(columnId, followedName)
                         || bound.stream().noneMatch(other -> other.name().equals(followedName))) {
                     hideColumn(column);
+                    // The operator can have made the source's rename in advance.
+                    origin.columnAliases.remove(followedName, name);
                     newNames.put(columnId, name);
                 }
             }
@@ -235,13 +254,42 @@ final class MirroredTable {
 
     /** A column that the reconciling source has just given {@code name} takes it from another, which its sources then leave. */
     private void showColumn(int columnId, String name) {
+        int predecessorId = findVisibleColumnId(name);
+        String visibleName = chooseVisibleName(name, findColumn(predecessorId));
         List<ColumnSchema> namesakes = editor.getColumns().stream()
-                .filter(column -> column.name().equals(name) || column.id() == findVisibleColumnId(name))
+                .filter(column -> column.name().equals(visibleName) || column.id() == predecessorId)
                 .toList();
         if (namesakes.isEmpty() || isNewlyNamed(columnId)) {
             namesakes.forEach(this::hideColumn);
-            editor.renameColumn(HiddenColumns.formatName(columnId), name);
+            // A pushed log can use the sources' name, so that must become a former name of this column.
+            String firstName = hasColumn(name) ? visibleName : name;
+            editor.renameColumn(HiddenColumns.formatName(columnId), firstName);
+            if (!firstName.equals(visibleName)) {
+                editor.renameColumn(firstName, visibleName);
+            }
             origin.sourceColumnNames.put(columnId, name);
+            origin.columnAliases.remove(name);
+        }
+    }
+
+    /** An operator's rename applies to each column that the sources call {@code name}, unless another has taken the alias. */
+    private String chooseVisibleName(String name, @Nullable ColumnSchema predecessor) {
+        if (predecessor != null) {
+            return predecessor.name();
+        }
+        String alias = origin.columnAliases.getOrDefault(name, name);
+        return hasColumn(alias) ? name : alias;
+    }
+
+    private boolean hasColumn(String name) {
+        return editor.getColumns().stream().anyMatch(column -> column.name().equals(name));
+    }
+
+    private void recordAlias(ColumnSchema column) {
+        if (!HiddenColumns.isHidden(column)
+                && !getSourceName(column).equals(column.name())
+                && catalog.features().hasLevel2()) {
+            origin.columnAliases.put(getSourceName(column), column.name());
         }
     }
 
@@ -261,6 +309,7 @@ final class MirroredTable {
 
     private void hideColumn(ColumnSchema column) {
         if (!HiddenColumns.isHidden(column)) {
+            recordAlias(column);
             editor.renameColumn(column.name(), HiddenColumns.formatName(column.id()));
         }
     }

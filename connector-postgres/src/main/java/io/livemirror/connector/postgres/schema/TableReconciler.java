@@ -96,6 +96,12 @@ final class TableReconciler {
         // A pushed source can have filled the column that a new match would drop.
         Map<Integer, Integer> columnIds = matcher.matchColumns(
                 transientNames.isEmpty() || input.hasIrreplaceableRows().test(tableId) ? Map.of() : transientNames);
+        List<Integer> orphanedIds = mirrored.listOrphanedColumnIds(Set.copyOf(columnIds.values()));
+        if (!orphanedIds.isEmpty()
+                && mirrored.isAlterable()
+                && !input.hasIrreplaceableRows().test(tableId)) {
+            mirrored.releasedColumnIds.addAll(orphanedIds);
+        }
         putBinding(columnIds, Map.of(), null);
         activeBindings = mirrored.listActiveBindings();
         String problem = table.keyProblem() != null ? "it " + table.keyProblem() : followKey(columnIds);

@@ -1,0 +1,99 @@
+package io.livemirror.definition.ddl;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.core.schema.TableSchema;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/** Fails a table whose sources are all dropped if a later source can have it under a new name. Its views would be silently empty. */
+final class OrphanedTables {
+    private OrphanedTables() {}
+
+    /** {@code before} is the catalog to which {@code editor} has added the source {@code sourceId} and its tables. */
+    static void checkCreatedTables(Catalog before, CatalogEditor editor, int sourceId, Consumer<String> notices) {
+        Catalog after = editor.getCatalog();
+        awaitSource(
+                editor,
+                sourceId,
+                listTables(after, id -> before.tables().containsKey(id)),
+                listTables(after, id -> !before.tables().containsKey(id)),
+                notices);
+    }
+
+    /** A later source replaces a dropped one if it is staged, or has shared a table with it. */
+    static void checkDroppedSources(Catalog before, CatalogEditor editor, Consumer<String> notices) {
+        Catalog after = editor.getCatalog();
+        for (int droppedId : before.sources().keySet()) {
+            if (after.sources().containsKey(droppedId)) {
+                continue;
+            }
+            List<TableSchema> oldTables = listTables(after, id -> hasBinding(before, id, droppedId));
+            for (SourceDefinition source : after.sources().values()) {
+                if (source.id() > droppedId
+                        && source.origin() != null
+                        && (source.staged()
+                                || oldTables.stream().anyMatch(table -> hasBinding(after, table.id(), source.id())))) {
+                    List<TableSchema> newTables = listTables(
+                            after, id -> hasBinding(after, id, source.id()) && !hasBinding(before, id, droppedId));
+                    awaitSource(editor, source.id(), oldTables, newTables, notices);
+                }
+            }
+        }
+    }
+
+    private static void awaitSource(
+            CatalogEditor editor,
+            int sourceId,
+            List<TableSchema> oldTables,
+            List<TableSchema> newTables,
+            Consumer<String> notices) {
+        if (newTables.isEmpty()) {
+            return;
+        }
+        Catalog catalog = editor.getCatalog();
+        for (TableSchema table : oldTables) {
+            TableOrigin.Builder origin =
+                    new TableOrigin.Builder(catalog.bindings().getOrigin(table.id()), catalog);
+            Set<String> columnNames = Set.copyOf(origin.sourceColumnNames.values());
+            if (columnNames.isEmpty() || !origin.bindings.isEmpty()) {
+                continue;
+            }
+            newTables.stream()
+                    .filter(other ->
+                            other.schemaName().equals(table.schemaName()) && hasMostColumns(other, columnNames))
+                    .findFirst()
+                    .ifPresent(other -> {
+                        origin.awaitedSourceIds.add(sourceId);
+                        editor.putOrigin(table.id(), origin.build());
+                        notices.accept(
+                                "table %s has no source, and %s can be its new name; queries on it fail until you drop it, or run ALTER SOURCE ... RELOAD TABLE"
+                                        .formatted(table.formatName(), other.formatName()));
+                    });
+        }
+    }
+
+    private static boolean hasMostColumns(TableSchema table, Set<String> columnNames) {
+        return 2
+                        * table.columns().stream()
+                                .filter(column -> columnNames.contains(column.name()))
+                                .count()
+                > columnNames.size();
+    }
+
+    private static boolean hasBinding(Catalog catalog, int tableId, int sourceId) {
+        return catalog.bindings().getOrigin(tableId).findBinding(sourceId) != null;
+    }
+
+    private static List<TableSchema> listTables(Catalog catalog, IntPredicate idFilter) {
+        return catalog.tables().values().stream()
+                .map(TableDefinition::schema)
+                .filter(table -> idFilter.test(table.id()))
+                .toList();
+    }
+}
