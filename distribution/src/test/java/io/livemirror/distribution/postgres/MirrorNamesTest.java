@@ -60,7 +60,8 @@ class MirrorNamesTest extends MirrorTestBase {
         }
         shard.execute("ALTER TABLE item DROP IF EXISTS price; ALTER TABLE item RENAME new_price TO price");
 
-        waitUntil(() -> assertThat(queryMirror(shard, "SELECT cost, price FROM item")).containsExactly("21|7"));
+        waitUntil(() ->
+                assertThat(queryMirror(shard, "SELECT cost, price FROM item")).containsExactly("21|7"));
     }
 
     private Shard replaceSource(String migration, boolean isStaged) throws Exception {
@@ -69,7 +70,8 @@ class MirrorNamesTest extends MirrorTestBase {
         next.execute(CREATE_ITEM + "; " + migration);
         if (isStaged) {
             cluster.execute(next.formatCreateSource() + " WITH (staged = true)");
-            waitUntil(() -> cluster.execute("DROP SOURCE %s; ALTER SOURCE %s ACTIVATE".formatted(shard.name(), next.name())));
+            waitUntil(() ->
+                    cluster.execute("DROP SOURCE %s; ALTER SOURCE %s ACTIVATE".formatted(shard.name(), next.name())));
         } else {
             cluster.execute("DROP SOURCE " + shard.name());
             cluster.execute(next.formatCreateSource());
