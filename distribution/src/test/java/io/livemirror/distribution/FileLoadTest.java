@@ -198,6 +198,23 @@ class FileLoadTest {
     }
 
     @Test
+    void legacyParquetTimestampKeepsItsLocalTimeInAZoneOfAnyLetterCase() throws Exception {
+        cluster.execute("ALTER TABLE item ADD day date, ADD ts timestamp");
+        Path file = directory.resolve("legacy.parquet");
+        Commands.run(
+                        new ProcessBuilder(
+                                TestTools.findProgram("adbc-client", "python").toString(), "-", file.toString()),
+                        """
+                        import sys, pyarrow as a, pyarrow.parquet
+                        day, ts = (a.array([1799161200], a.timestamp("s", zone)) for zone in ("Asia/Tokyo", "utc"))
+                        a.parquet.write_table(a.table({"id": [1], "day": day, "ts": ts}), sys.argv[1], use_deprecated_int96_timestamps=True)
+                        """)
+                .requireSuccess();
+        load(file).requireSuccess();
+        waitForRows("SELECT day, ts FROM item", "2027-01-06|2027-01-05 15:00:00");
+    }
+
+    @Test
     void parquetValuesFollowTheColumnsType() throws Exception {
         cluster.execute("ALTER TABLE item ADD span interval, ADD amount numeric, ADD ts timestamp, ADD missing text");
         Path file = directory.resolve("arrow.parquet");

@@ -79,7 +79,7 @@ public final class TimeZones {
         return ZoneOffset.ofTotalSeconds((int) seconds);
     }
 
-    static boolean isZoneName(String lowerName) {
+    public static boolean isZoneName(String lowerName) {
         return ABBREVIATIONS.containsKey(lowerName) || REGION_NAMES.containsKey(lowerName);
     }
 

@@ -95,6 +95,8 @@ class SessionInputTest {
             "" | c_numeric BETWEEN $1 AND $1 + 1, pg_typeof($1) | '4'
             "" | c_citext = $1 COLLATE "C", $2 COLLATE "C", $3 = ANY (ARRAY['a'::char(3)]) | 'ABC', 'a', 'a '
             "" | date($1), cidr($2), oid($3), pg_typeof($3), regclass($4), pg_typeof($4) | '2027-01-06 23:30-05', '10.1.2.3/8', '1', 'edge'
+            "" | 'ABC' LIKE ANY (ARRAY[c_citext]), $1 ~ ANY (ARRAY['b'::citext]), c_citext LIKE ANY ($2), pg_typeof($2) | 'ABC', '{abc}'
+            "" | (SELECT string_agg(n, $1 COLLATE "de-x-icu") < 'Z' FROM unnest('{a}'::text[]) n) | ','
             """)
     void parameterHasPostgresType(String types, String outputs, String arguments) throws Exception {
         assertSameRows(

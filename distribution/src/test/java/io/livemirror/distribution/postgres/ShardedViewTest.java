@@ -196,6 +196,23 @@ class ShardedViewTest extends TwoShardTestBase {
     }
 
     @Test
+    void typeNameReturnsToTheNewTypeOfTheViewsColumn() throws Exception {
+        executeOnShards("""
+                CREATE TYPE plan AS ENUM ('free', 'pro'); CREATE TABLE account (id int PRIMARY KEY, plan plan);
+                CREATE TABLE archive (LIKE account INCLUDING ALL); INSERT INTO account VALUES (1, 'pro')""");
+        assertAllEqualAfterLoad("TABLE account");
+        cluster.execute(
+                "CREATE VIEW copy AS TABLE account; CREATE VIEW paying AS SELECT id FROM copy WHERE plan = 'pro'::plan");
+        for (String migration : List.of(
+                "ALTER TYPE plan RENAME TO old_plan; CREATE TYPE plan AS ENUM ('pro')",
+                "ALTER TABLE account ALTER plan TYPE plan USING plan::text::plan")) {
+            executeOnShards(migration);
+            assertAllEqualAfterLoad("TABLE account");
+            assertThat(queryShards("TABLE paying")).as(migration).containsExactly("1", "1");
+        }
+    }
+
+    @Test
     void enumConstantFollowsItsRenamedValue() throws Exception {
         executeOnShards("""
                 CREATE TYPE plan AS ENUM ('free', 'pro'); CREATE TYPE tier AS ENUM ('pro');

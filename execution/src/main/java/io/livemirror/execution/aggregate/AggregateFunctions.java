@@ -178,7 +178,7 @@ public final class AggregateFunctions {
             case STRING_AGG -> {
                 DataType common = first.kind() == TypeKind.BYTEA || second.kind() == TypeKind.BYTEA
                         ? DataType.BYTEA
-                        : DataType.TEXT.withCollation(first.findCollation());
+                        : DataType.TEXT.withCollation((first.findCollation() != null ? first : second).findCollation());
                 yield acceptsString(first, common) && acceptsString(second, common) ? List.of(common, common) : null;
             }
             case JSON_OBJECT_AGG, JSONB_OBJECT_AGG -> List.of(resolveUnknown(first), resolveUnknown(second));

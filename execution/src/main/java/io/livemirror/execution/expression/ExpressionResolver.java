@@ -240,8 +240,8 @@ public final class ExpressionResolver {
             typedArray = Coercions.coerceImplicitly(
                     array,
                     DataType.ofArray(
-                            operand.type().kind() == TypeKind.CHAR && ComparisonOperator.findBySymbol(operator) != null
-                                    ? DataType.of(TypeKind.CHAR)
+                            hasOwnOverload(operator, operand.type())
+                                    ? DataType.of(operand.type().kind())
                                     : operands.getLast().type().removeModifiers()));
         }
         if (typedArray.type().kind() != TypeKind.ARRAY) {
@@ -253,8 +253,8 @@ public final class ExpressionResolver {
         if (operand.type().kind() == TypeKind.UNKNOWN) {
             typedOperand = Coercions.coerceImplicitly(
                     operand,
-                    element.type().kind() == TypeKind.CHAR && ComparisonOperator.findBySymbol(operator) != null
-                            ? DataType.of(TypeKind.CHAR)
+                    hasOwnOverload(operator, element.type())
+                            ? DataType.of(element.type().kind())
                             : Expressions.getChildren(
                                             resolveOperator(operator, Literal.ofNull(DataType.UNKNOWN), element))
                                     .getFirst()
@@ -287,6 +287,12 @@ public final class ExpressionResolver {
                         .map(element -> Coercions.castExplicitly(element, type))
                         .toList(),
                 DataType.ofArray(type));
+    }
+
+    /** Returns whether {@code operator} takes two values of {@code type}, although its definition converts them to text. */
+    private static boolean hasOwnOverload(String operator, DataType type) {
+        return (type.kind() == TypeKind.CITEXT && operator.matches("!?~~?\\*?"))
+                || (type.kind() == TypeKind.CHAR && ComparisonOperator.findBySymbol(operator) != null);
     }
 
     public static Expression resolveSubscript(Expression array, Expression index) {

@@ -2,6 +2,7 @@ package io.livemirror.server.load;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.TimeZones;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.ZoneId;
@@ -9,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
@@ -64,7 +66,10 @@ final class ArrowMetadata {
     ZoneId resolveTimeZone(String columnName) {
         String zoneName = zoneNames.getOrDefault(columnName, "Z");
         try {
-            return ZoneId.of(zoneName);
+            // An offset is east of UTC here, unlike in the TimeZone setting.
+            return TimeZones.isZoneName(zoneName.toLowerCase(Locale.ROOT))
+                    ? TimeZones.resolveZone(zoneName)
+                    : ZoneId.of(zoneName);
         } catch (DateTimeException exception) {
             throw new LivemirrorException(
                     SqlState.BAD_COPY_FILE_FORMAT,

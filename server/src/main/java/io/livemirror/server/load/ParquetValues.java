@@ -42,14 +42,20 @@ final class ParquetValues {
     private ParquetValues() {}
 
     static Function<ColumnReader, String> createFormatter(Type field, DataType target, ArrowMetadata arrowMetadata) {
-        if (field.getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation timestamp
+        if ((field.getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation
+                        || (field.isPrimitive()
+                                && field.asPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.INT96))
                 && !field.isRepetition(Type.Repetition.REPEATED)
                 && DATETIME_KINDS.contains(target.kind())
                 && target.kind() != TypeKind.TIMESTAMPTZ) {
             // These types ignore the offset, and keep the writer's local time.
             ZoneId zone = arrowMetadata.resolveTimeZone(field.getName());
             return column -> TextFormat.formatObject(
-                    DataType.TIMESTAMPTZ, toMicros(column.getLong(), timestamp.getUnit()), zone);
+                    DataType.TIMESTAMPTZ,
+                    field.getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation timestamp
+                            ? toMicros(column.getLong(), timestamp.getUnit())
+                            : readLegacyTimestamp(column),
+                    zone);
         }
         ChronoUnit durationUnit = arrowMetadata.findDurationUnit(field.getName());
         if (durationUnit != null && target.kind() == TypeKind.INTERVAL) {
@@ -184,9 +190,13 @@ final class ParquetValues {
 
     /** Spark and Hive write a timestamp as the nanoseconds of the day and the Julian day. */
     private static String formatLegacyTimestamp(ColumnReader column) {
+        return formatValue(DataType.TIMESTAMPTZ, readLegacyTimestamp(column));
+    }
+
+    private static long readLegacyTimestamp(ColumnReader column) {
         ByteBuffer bytes = column.getBinary().toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         long micros = toMicros(bytes.getLong(), LogicalTypeAnnotation.TimeUnit.NANOS);
-        return formatValue(DataType.TIMESTAMPTZ, TimeUnit.DAYS.toMicros(bytes.getInt() - EPOCH_JULIAN_DAY) + micros);
+        return TimeUnit.DAYS.toMicros(bytes.getInt() - EPOCH_JULIAN_DAY) + micros;
     }
 
     private static BigInteger readUnscaled(ColumnReader column, PrimitiveTypeName type) {

@@ -9,6 +9,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Locales;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.ExpressionNode.FunctionCall;
 import io.livemirror.sql.ast.Query;
@@ -240,6 +241,13 @@ final class FunctionBinder {
         for (int index = 0; index < arguments.size(); index++) {
             Expression argument =
                     Coercions.resolveUnknown(Coercions.coerceArgument(arguments.get(index), types.get(index)));
+            if (index == 0
+                    && name.equals("string_agg")
+                    && !call.distinct()
+                    && argument.type().findCollation() == null) {
+                // The result can take its collation from the delimiter.
+                argument = Locales.applyCollation(argument, types.getFirst().findCollation());
+            }
             arguments.set(index, call.distinct() ? BindingErrors.checkComparable(argument) : argument);
         }
         if (call.withinGroup()) {

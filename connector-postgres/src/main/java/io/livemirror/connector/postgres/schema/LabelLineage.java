@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.connector.postgres.schema.PublicationReconciler.Input;
+import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.schema.RenamedLabel;
 import io.livemirror.core.schema.ViewBinding;
@@ -78,6 +79,44 @@ final class LabelLineage {
                     }
                     editor.putView(view.withBinding(binding.withRenamedLabels(history)));
                 }
+            }
+        }
+        for (TableMapping mapping : input.mappings().values()) {
+            PublishedTable table = tables.get(mapping.source().oid());
+            for (PublishedColumn old : mapping.source().columns()) {
+                PublishedColumn column =
+                        table == null || old.enumLabels().isEmpty() ? null : table.findColumn(old.number());
+                if (column != null
+                        && !column.enumLabels().isEmpty()
+                        && old.type().details() instanceof EnumType from
+                        && column.type().details() instanceof EnumType to
+                        && !column.enumLabels().equals(old.enumLabels())) {
+                    Reading previous = createReading(from, old.enumLabels());
+                    if (!isStaged && Collections.disjoint(previous.oids, createReading(to, column.enumLabels()).oids)) {
+                        TypeLineage.followConversion(editor, mapping.tableId(), to);
+                        if (!ownTypes.contains(to) && !TypeLineage.hasSameName(from, to)) {
+                            followConversion(editor, previous, to, enums);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /** A column's conversion to the new enum {@code type} keeps the labels, also those that constants have got by a rename. */
+    private static void followConversion(CatalogEditor editor, Reading previous, EnumType type, Set<SourceEnum> enums) {
+        Reading converted = new Reading(
+                type,
+                type.getLabels().stream().map(label -> findOid(previous, label)).toList());
+        for (ViewDefinition view : editor.getCatalog().views().values()) {
+            ViewBinding binding = view.binding();
+            if (binding != null) {
+                List<RenamedLabel> history = new ArrayList<>(binding.renamedLabels());
+                binding.renamedLabels().stream()
+                        .map(RenamedLabel::label)
+                        .distinct()
+                        .forEach(constant -> followConstant(history, constant, previous, converted, enums, false));
+                editor.putView(view.withBinding(binding.withRenamedLabels(history)));
             }
         }
     }

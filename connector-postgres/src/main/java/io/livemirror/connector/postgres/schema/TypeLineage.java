@@ -1,5 +1,8 @@
 package io.livemirror.connector.postgres.schema;
 
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.schema.RenamedType;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.EnumType;
@@ -31,6 +34,26 @@ final class TypeLineage {
             renames.add(new RenamedType(previous.schemaName(), previous.name(), current));
         }
         return binding.withRenamedTypes(renames);
+    }
+
+    /** Once a column of {@code tableId} is converted to {@code type}, that type's name means it in the table's views. */
+    static void followConversion(CatalogEditor editor, int tableId, EnumType type) {
+        Catalog catalog = editor.getCatalog();
+        for (ViewDefinition view : catalog.views().values()) {
+            ViewBinding binding = view.binding();
+            if (binding != null && !binding.renamedTypes().isEmpty() && readsTable(catalog, view, tableId)) {
+                editor.putView(view.withBinding(binding.withRenamedTypes(binding.renamedTypes().stream()
+                        .filter(rename -> !type.hasName(rename.schemaName(), rename.name()))
+                        .toList())));
+            }
+        }
+    }
+
+    private static boolean readsTable(Catalog catalog, ViewDefinition view, int tableId) {
+        return view.referencedRelationIds().stream().anyMatch(id -> {
+            ViewDefinition inner = catalog.views().get(id);
+            return id == tableId || (inner != null && readsTable(catalog, inner, tableId));
+        });
     }
 
     static boolean hasSameName(EnumType first, EnumType second) {

@@ -90,6 +90,18 @@ class LabelLineageTest {
     }
 
     @Test
+    void constantKeepsItsLabelWhenAColumnIsConvertedToANewType() {
+        createCatalog();
+        ModelShard shard = new ModelShard(INITIAL, false);
+        createView();
+        shard.readDefinition(EXCHANGED, true);
+        for (String name : List.of("new_plan", "plan")) {
+            shard.readDefinition(new Definition(name, List.of("b", "a", "c"), List.of(5, 6, 7)), true);
+            assertThat(resolveConstant(name)).isEqualTo("b");
+        }
+    }
+
+    @Test
     void repeatedReadingDoesNotChangeANewerView() {
         createCatalog();
         ModelShard shard = new ModelShard(INITIAL, false);
