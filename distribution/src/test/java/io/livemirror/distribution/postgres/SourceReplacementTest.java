@@ -2,7 +2,9 @@ package io.livemirror.distribution.postgres;
 
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +79,20 @@ class SourceReplacementTest extends MirrorTestBase {
         cluster.execute(shard.formatCreateSource());
         waitUntil(() -> queryMirror(shard, "SELECT FROM item, old_item"));
         assertThat(queryMirror(shard, "SELECT * FROM item, old_item")).containsExactly("2|1|7");
+    }
+
+    @Test
+    void earlierShardsLocalTimeIsNotTakenForUtc() throws Exception {
+        String createEvent = "CREATE TABLE event (id int PRIMARY KEY, due_at %s)";
+        cluster.execute(createEvent.formatted("timestamptz"));
+        Shard other = createShard();
+        shard.execute(createEvent.formatted("timestamp"));
+        other.execute(createEvent.formatted("timestamptz"));
+        for (Shard source : List.of(shard, other)) {
+            cluster.execute(source.formatCreateSource());
+            assertEqualAfterLoad(source, "TABLE event");
+        }
+        assertThatThrownBy(() -> queryMirror(shard, "TABLE event")).hasMessageContaining("time zone is unknown");
     }
 
     @Test

@@ -326,7 +326,7 @@ final class MirroredTable {
         return Objects.requireNonNull(catalog.sources().get(id)).staged();
     }
 
-    private boolean isFollowed(int id) {
+    boolean isFollowed(int id) {
         SourceDefinition source = Objects.requireNonNull(catalog.sources().get(id));
         return source.origin() != null && !source.finished();
     }

@@ -303,6 +303,14 @@ final class TableReconciler {
         if (addsLocalTimes(type, target, old)) {
             return UNKNOWN_TIME_ZONE;
         }
+        if (old == null
+                && mirrored.isAlterable()
+                && type.kind() == TypeKind.TIMESTAMPTZ
+                && target.type().kind() == TypeKind.TIMESTAMPTZ
+                && MirroredTable.listBoundColumns(mirrored.listPeerBindings(), target.id()).stream()
+                        .noneMatch(peer -> peer.type().kind() == TypeKind.TIMESTAMPTZ)) {
+            failLocalTimes(target.id());
+        }
         if (fits && !isNarrowed) {
             return null;
         }
@@ -310,12 +318,7 @@ final class TableReconciler {
             if (hasActiveKind(target.id(), TypeKind.TIMESTAMP) || !mirrored.isAlterable()) {
                 return formatTypeProblem(type, target, tryReplacement(false));
             }
-            mirrored.origin.bindings.replaceAll((_, binding) -> {
-                TableBinding.Column staged = binding.findColumn(target.id());
-                return staged != null && staged.type().kind() == TypeKind.TIMESTAMP
-                        ? binding.withColumnProblem(target.id(), UNKNOWN_TIME_ZONE)
-                        : binding;
-            });
+            failLocalTimes(target.id());
         }
         if (!fits && mirrored.isAlterable() && mirrored.editor.canWidenColumn(target.name(), type)) {
             mirrored.editor.widenColumn(target.name(), type);
@@ -344,6 +347,16 @@ final class TableReconciler {
                 && target.type().kind() == TypeKind.TIMESTAMPTZ
                 && hasActiveKind(target.id(), TypeKind.TIMESTAMPTZ)
                 && (old == null || old.type().kind() != TypeKind.TIMESTAMP || UNKNOWN_TIME_ZONE.equals(old.problem()));
+    }
+
+    /** Skips the sources without a running connector, which could never clear the problem. */
+    private void failLocalTimes(int columnId) {
+        mirrored.origin.bindings.replaceAll((sourceId, binding) -> {
+            TableBinding.Column column = binding.findColumn(columnId);
+            return column != null && column.type().kind() == TypeKind.TIMESTAMP && mirrored.isFollowed(sourceId)
+                    ? binding.withColumnProblem(columnId, UNKNOWN_TIME_ZONE)
+                    : binding;
+        });
     }
 
     private boolean hasActiveKind(int columnId, TypeKind kind) {
