@@ -80,3 +80,17 @@ The same command as at 068bd521. **Five of the six runs failed the lag limit.** 
 | Lag p50 (ms) | 19.1, 28.2, 25.2 | 56.6, 18.2, 21.1 |
 | Lag p99 (ms) | 190, 266, 66 | 224, 38, 362 |
 | CPU seconds per million changes | 11.68, 12.96, 11.42 | 14.44, 10.81, 11.63 |
+
+## Default workload for 3 minutes, at 5b34af0a
+
+`bin/livemirror bench --rate 3500000 --duration 3m`, which has 200 million rows. **All six runs failed the lag and dashboard limits**, those of 0.3.0 too.
+The host was not contended, and each run held the rate within 2%, but log writes stalled on the one shared disk. The cause of those stalls was not examined.
+
+| Figure | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Time in stalled log writes (%) | 25, 30, 34 | 21, 24, 28 |
+| Lag p50 (ms) | 45, 34, 45 | 31, 34, 47 |
+| Lag p99 (s) | 10.8, 11.2, 14.9 | 3.7, 12.8, 8.1 |
+| Refused dashboards | 3,958; 3,511; 4,042 | 3,155; 3,323; 4,007 |
+| Failed queries | 30, 8, 29 | 15, 37, 0 |
+| CPU seconds per million changes | 6.06, 5.71, 5.75 | 5.96, 6.00, 5.86 |

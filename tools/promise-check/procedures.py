@@ -96,8 +96,9 @@ class ProcedureScenario(Scenario):
         self.stop_nodes(self.cluster.nodes[:1])
         self.stop_nodes(self.cluster.nodes[1:], signal.SIGTERM)
         watermarks = self.kill_senders()
-        if self.options.tls:
-            (self.cluster.security_directory / "secret.key").write_bytes(base64.encodebytes(os.urandom(32)))
+        secret_file = self.cluster.security_directory / "secret.key"
+        if self.options.tls and not secret_file.exists():
+            secret_file.write_bytes(base64.encodebytes(os.urandom(32)))
         self.cluster.program = self.options.livemirror
         self.interrupt_start()
         for source in self.sources:
