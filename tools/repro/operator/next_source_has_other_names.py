@@ -2,7 +2,7 @@
 """A source is replaced by a database that has renamed a table and a column. Their views must be right or fail.
 
 By default the source is dropped and created again. --staged activates another one, and --switch runs CONNECTION ... RELOAD.
---control renames nothing.
+--control renames nothing, and --reuse-name gives the renamed column's name to another column.
 """
 
 import sys
@@ -16,6 +16,8 @@ from postgres_source import create_postgres_context
 CREATE_TABLES = ("CREATE TABLE emp (id int PRIMARY KEY, name text); INSERT INTO emp VALUES (1, 'a');"
                  "CREATE TABLE item (id int PRIMARY KEY, price int); INSERT INTO item VALUES (1, 1)")
 MIGRATION = () if IS_CONTROL else ("ALTER TABLE emp RENAME TO employee", "ALTER TABLE item RENAME price TO cost")
+if MIGRATION and "--reuse-name" in sys.argv:
+    MIGRATION += ("ALTER TABLE item ADD price int DEFAULT 7",)
 
 
 def main() -> tuple[bool, str]:
