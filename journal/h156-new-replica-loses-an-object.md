@@ -12,9 +12,16 @@ A release also outlived the process that had granted it, for as long as the requ
 
 **Rejected.** Registering before the restore is a race too, unless the restore waits for a reply, which 0.3.0 does not send.
 
-**What remains.** By reading, a member that starts with an outdated log after the last reply, and opens an object before its deletion completes, still finds it
-missing, and restores again. Restoring only after the log has caught up would exclude that, and would delay every rejoin. It was not tried.
+**Two more cases**, found by reading and then reproduced in the simulator:
+
+| Case | Fix |
+| --- | --- |
+| A member started with an outdated log after the last reply, and restored a checkpoint whose deletion was in flight. | It restores only once its log has everything that was committed before its start. |
+| A node that had been down for 2 minutes restored before its first reply, while the leader still deleted without it. | The timeout starts again when the log's leader first hears from a new process, which precedes that one's confirmation. |
+
+Keeping the early restore, and discarding it if its checkpoint proves outdated, would restore twice after any longer downtime.
 
 **Tests.** `UnknownReaderTest`.
 
 **Cost.** One more request for each checkpoint. A node that is down now delays deletion by up to 2 minutes also for the sources of which it has only the log.
+A rejoining replica no longer restores while its log catches up, but it restores the newest checkpoint and replays less.

@@ -23,7 +23,6 @@ import io.livemirror.log.raft.TargetMembership;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -258,7 +257,8 @@ final class SourceReplica {
                     ? ApplicationState.SERVING
                     : ApplicationState.CHECKPOINTS_FAIL;
         }
-        return session != null && replayError == null ? ApplicationState.RECOVERING : ApplicationState.ABSENT;
+        boolean isRecovering = session != null || (isAssignedToServe() && group.hasJoined());
+        return isRecovering && replayError == null ? ApplicationState.RECOVERING : ApplicationState.ABSENT;
     }
 
     private boolean isDamaged() {
@@ -309,15 +309,12 @@ final class SourceReplica {
     private void updateSession() {
         if (session != null && session.getFailure() != null) {
             nextRestoreMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;
-            // A member that is catching up may not know yet that its checkpoint has been replaced.
-            if (group.isCaughtUp() || !(session.getFailure() instanceof NoSuchFileException)) {
-                recordFailure(session.getFailure());
-            }
+            recordFailure(session.getFailure());
             close(() -> {});
         } else if (session != null
                 && (session.isTruncated()
                         || session.isStalledBeforeCheckpoint()
-                        || !group.hasJoined()
+                        || !group.isCaughtUp()
                         || !shouldKeepServing())) {
             close(() -> {});
         }
@@ -325,9 +322,10 @@ final class SourceReplica {
             // No later restore would clear it.
             replayError = null;
         }
+        // An outdated log can name a checkpoint whose deletion began before this process could be asked to release it.
         if (session == null
                 && isAssignedToServe()
-                && group.hasJoined()
+                && group.isCaughtUp()
                 && !node.isClosed()
                 && node.getClock().getMicros() >= nextRestoreMicros) {
             session = new ReplaySession(

@@ -39,6 +39,7 @@ final class ObjectCollector {
     private final SortedMap<Integer, Integer> unansweredCounts = new TreeMap<>();
 
     private final SortedMap<Integer, Long> receivedRequestIdsByNodeId = new TreeMap<>();
+    private final SortedMap<Integer, Long> incarnationsByNodeId = new TreeMap<>();
 
     private Collection<Integer> memberNodeIds = List.of();
     private @Nullable GarbageObjects garbage;
@@ -148,6 +149,7 @@ final class ObjectCollector {
     private void sendRequest(Request sent) {
         sent.nextSendMicros = context.getMicros() + REQUEST_INTERVAL_MICROS;
         for (int nodeId : List.copyOf(sent.pendingNodeIds)) {
+            resetTimeoutAfterRestart(nodeId);
             boolean isTimedOut = unansweredCounts.merge(nodeId, 1, Integer::sum) > MAX_UNANSWERED_COUNT;
             new ObjectMessage(
                             isTimedOut ? ObjectMessage.Type.RELEASE_AFTER_TIMEOUT : ObjectMessage.Type.RELEASE,
@@ -161,6 +163,15 @@ final class ObjectCollector {
             }
         }
         deleteIfReleased(sent);
+    }
+
+    /** A new process restores once the log's leader has confirmed it, which can be before its first reply to this collector. */
+    private void resetTimeoutAfterRestart(int nodeId) {
+        ReplaySession session = context.sessions().apply(sourceId);
+        long incarnation = session == null ? 0 : session.getFollowerIncarnation(nodeId);
+        if (incarnation != 0 && !Objects.equals(incarnationsByNodeId.put(nodeId, incarnation), incarnation)) {
+            unansweredCounts.replace(nodeId, 0);
+        }
     }
 
     private List<Integer> listVoterIds() {

@@ -60,8 +60,8 @@ public final class ReplaySession {
     private final Consumer<GarbageObjects> garbageConsumer;
     private final Queue<Upload> uploads = new ArrayDeque<>();
     private final @Nullable String restoredName;
-    /** The last entry that may have been saved before the restore or this process began; unknown until caught up. */
-    private long catchUpIndex = Long.MAX_VALUE;
+    /** The last entry that may have been saved before the restore began. */
+    private final long catchUpIndex;
 
     private @Nullable SourceStore store;
     private @Nullable Exception failure;
@@ -83,7 +83,7 @@ public final class ReplaySession {
 
     private record Upload(long uploadTerm, SourceEntry entry, byte[] body) {}
 
-    /** Starts restoring the newest committed checkpoint. */
+    /** Starts restoring the newest committed checkpoint. {@code group} must have caught up. */
     public ReplaySession(
             RaftGroup group,
             CommittedLog committed,
@@ -104,6 +104,7 @@ public final class ReplaySession {
         schedule = new CheckpointSchedule(environment, committed, group);
         guard = new FirstCheckpointGuard(group.getGroupId(), environment, committed, this::recordCheckpointFailure);
         restoredName = committed.findCheckpointName();
+        catchUpIndex = committed.getBoundaryIndex();
         submittedIndex = committed.getCheckpointCutIndex();
         submittedState = SourceSnapshot.computeState(log, submittedIndex);
         appliedIndex = submittedIndex;
@@ -118,9 +119,6 @@ public final class ReplaySession {
      * @param control is null unless this member leads
      */
     public void advanceReplay(@Nullable ControlWriter control, long horizonMicros) {
-        if (catchUpIndex == Long.MAX_VALUE && group.isCaughtUp()) {
-            catchUpIndex = committed.getBoundaryIndex();
-        }
         if (store == null) {
             return;
         }
@@ -182,9 +180,8 @@ public final class ReplaySession {
     public List<ObjectName> listDamagedObjects() {
         String key = switch (failure) {
             case UnreadableFileException error -> error.getFileName();
-            // A member that is catching up may not know yet that its checkpoint has been replaced.
             case NoSuchFileException error
-            when group.isCaughtUp() && Objects.equals(restoredName, committed.findCheckpointName()) -> error.getFile();
+            when Objects.equals(restoredName, committed.findCheckpointName()) -> error.getFile();
             case null, default -> null;
         };
         if (key != null) {
@@ -201,6 +198,11 @@ public final class ReplaySession {
 
     public List<Integer> getVoterIds() {
         return log.getVoterIds();
+    }
+
+    /** See {@link RaftGroup#getFollowerIncarnation}. */
+    public long getFollowerIncarnation(int nodeId) {
+        return group.getFollowerIncarnation(nodeId);
     }
 
     public boolean isUploader() {

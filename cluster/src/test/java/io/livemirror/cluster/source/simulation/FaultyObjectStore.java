@@ -12,6 +12,8 @@ final class FaultyObjectStore implements ObjectStore {
     final MemoryObjectStore reliableStore = new MemoryObjectStore();
     double failureProbability;
     Consumer<String> putListener = _ -> {};
+    /** Unless null, collects the keys of deletions, which then stay in flight. */
+    List<String> pendingDeletionKeys;
 
     private final Scheduler scheduler;
 
@@ -50,7 +52,11 @@ final class FaultyObjectStore implements ObjectStore {
     @Override
     public void delete(String key) throws IOException {
         failRandomly();
-        reliableStore.delete(key);
+        if (pendingDeletionKeys == null) {
+            reliableStore.delete(key);
+        } else {
+            pendingDeletionKeys.add(key);
+        }
     }
 
     void runDisconnected(Runnable action) {

@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.log.raft.RaftGroup;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -81,10 +82,14 @@ class LogRetentionTest {
         cluster.scheduler.runFor(2 * Scheduler.SECOND);
         assertThat(sender.savedSequence).isGreaterThan(100);
 
-        cluster.scheduler.runFor(20 * Scheduler.SECOND);
+        // Depending on the frames' padding, the log reaches its limit on bytes, or after about 25 s that on entries.
+        cluster.scheduler.runFor(25 * Scheduler.SECOND);
         long savedSequence = sender.savedSequence;
-        cluster.scheduler.runFor(3 * Scheduler.SECOND);
+        cluster.scheduler.runFor(10 * Scheduler.SECOND);
         assertThat(sender.savedSequence).isEqualTo(savedSequence);
+        RaftGroup leader = cluster.findLeader(sender.sourceId).findGroup(sender.sourceId);
+        assertThat(leader.isLogFull()).isTrue();
+        assertThat(leader.computeRetention()).isBetween(0.95, 1.05);
 
         cluster.objectStore.failureProbability = 0;
         cluster.checkConvergence();

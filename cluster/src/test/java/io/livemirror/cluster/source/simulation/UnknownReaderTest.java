@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.storage.object.ObjectName;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +93,47 @@ class UnknownReaderTest {
 
         assertThatThrownBy(() -> cluster.getNode(3).process.engine.describeCheckpoint(sourceId, releasedName))
                 .hasMessageContaining("a later checkpoint has replaced it");
+    }
+
+    @Test
+    void replicaWithAnOutdatedLogOpensNoObjectOfARunningDeletion() {
+        SimulatedNode replica = cluster.getNode(2);
+        SimulatedDisk oldDisk = replica.disk.copy();
+        // The leader keeps its entries for this member, and so sends no newer snapshot.
+        cluster.getNode(3).addedWriteNanos = 1_000 * Scheduler.SECOND;
+        cluster.objectStore.pendingDeletionKeys = new ArrayList<>();
+        scheduler.runFor(10 * Scheduler.SECOND);
+        replica.kill();
+        replica.disk = oldDisk;
+        List<String> openedKeys = new ArrayList<>();
+        replica.restoreListener = () -> openedKeys.addAll(listReferencedKeys(replica));
+
+        replica.start();
+        cluster.waitUntil("the replica serves", replica::isReady);
+
+        assertThat(openedKeys).isNotEmpty().doesNotContainAnyElementsOf(cluster.objectStore.pendingDeletionKeys);
+    }
+
+    @Test
+    void replicaThatReturnsAfterTheTimeoutKeepsItsObjects() {
+        SimulatedNode replica = cluster.getNode(2);
+        replica.kill();
+        scheduler.runFor(150 * Scheduler.SECOND);
+        cluster.network.blockedChannel = Channel.REPAIR;
+        replica.start();
+        cluster.waitUntil("the replica serves", replica::isReady);
+        replica.process.pause();
+        cluster.network.blockedChannel = null;
+
+        scheduler.runFor(20 * Scheduler.SECOND);
+
+        assertThat(listReferencedKeys(replica)).isNotEmpty().isSubsetOf(listStoredKeys());
+    }
+
+    private List<String> listReferencedKeys(SimulatedNode node) {
+        return node.process.engine.getReferences().listReferencedObjects(sourceId).stream()
+                .map(name -> ObjectName.formatPrefix(sourceId) + name)
+                .toList();
     }
 
     private List<String> listStoredKeys() {
