@@ -12,9 +12,22 @@ does not count its own copy. It sends that index in its append results, at featu
 
 **Rejected.** The first attempt reported the digest of unsynced entries, which ends after one window. Abstaining for the rest of the term would make the source depend on its leader.
 
-**What remains, as in 0.3.0.** A stalled member sends nothing once it must sync a term or a snapshot, because it could forget that promise. A restart then counts as a second
-failure (`--restart-sender`).
-
 **Tests.** `StalledSourceTest.restartedMemberIsConfirmedWhileTheThirdIsManyWindowsBehind`. A case of `DivergentCopiesTest` fails if the member still counts its copy.
 
 **Cost.** None without such a disk.
+
+## With a new term or a snapshot
+
+`--restart-sender` and `--restart-leader` show a second cause, which 0.3.0 has too. A stalled member sent nothing once it had to sync a term or a snapshot, because it could
+forget that promise. But the other two need no promise from it, only evidence that the restarted disk hides nothing, and a crash cannot falsify that.
+At feature level 2, it therefore sends two messages without a sync:
+
+| Message | States | Counts as |
+| --- | --- | --- |
+| `Witness` | It is in no later term, and abstains. | The third member of a confirmation. The leader also does not resign. |
+| An unsynced vote, if it is confirmed | The candidate has its entries and a later term. | The last vote of a unanimous election, if the synced ones are a majority |
+
+**Rejected.** An ordinary append result would make the member responsive. The leader would then send a window of entries after each snapshot, which
+would accumulate in the stalled node's memory.
+
+**Tests.** The five cases of `StalledSourceTest` with `CannotSync` fail without the fix. `unsyncedVoteCountsTowardNoMajority` and a case of `BallotTest` check its limits.

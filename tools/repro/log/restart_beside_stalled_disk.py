@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A follower restarts after the other follower's disk has stalled under load, and the two healthy members save nothing until the stall ends (P69).
 
-Release 0.3.0 resumes. With --restart-sender the stall is short but spans a sender's restart, and the source has no leader, as in 0.3.0.
+Release 0.3.0 resumes. With --restart-sender the stall is short but spans a sender's restart, and so a new term.
+--restart-leader restarts the leader instead of the follower.
 Needs root, as disk_fault_history.py does. --control stalls no disk.
 """
 
@@ -36,11 +37,12 @@ def main() -> tuple[bool, str]:
         else:
             time.sleep(50)
         follower_id = 1 if cluster.get_source_column(1, source.name, "leader_node_id") == "2" else 2
-        cluster.kill_nodes(follower_id)
-        cluster.start_nodes(follower_id)
+        node_id = 3 - follower_id if "--restart-leader" in sys.argv else follower_id
+        cluster.kill_nodes(node_id)
+        cluster.start_nodes(node_id)
         timestamp = get_micros()
         is_saving = poll_until(lambda: source.ingest.watermark > timestamp, 45)
-        return is_saving, f"within 45 s of the restart of {follower_id=}, {is_saving=}: {cluster.describe_sources(3 - follower_id)}"
+        return is_saving, f"within 45 s of the restart of {node_id=}, {is_saving=}: {cluster.describe_sources(3 - node_id)}"
 
 
 enter_mount_namespace()

@@ -19,6 +19,7 @@ final class Ballot {
     private final Set<Integer> unanimityIds;
     private final Set<Integer> grantedIds = new HashSet<>();
     private final Set<Integer> divergentIds = new HashSet<>();
+    private int unsyncedVoterId;
     private int confirmedCount;
     private int blankCount;
 
@@ -50,6 +51,16 @@ final class Ballot {
             confirmedCount += confirmed ? 1 : 0;
             // A confirmed member has lost nothing: it is blank only because nothing has reached it yet.
             blankCount += blank && !confirmed ? 1 : 0;
+        }
+    }
+
+    /**
+     * Adds the vote of a confirmed member that cannot sync it. It shows that no old disk hides anything, so it completes
+     * unanimity if all other votes are synced and a majority.
+     */
+    void addUnsyncedVote(int nodeId) {
+        if (voterIds.size() >= 3 && voterIds.contains(nodeId)) {
+            unsyncedVoterId = nodeId;
         }
     }
 
@@ -85,8 +96,8 @@ final class Ballot {
     /** Returns whether the candidate, whose log is empty unless {@code hasEntries}, has won. */
     boolean isWon(boolean hasEntries) {
         int majority = voterIds.size() / 2 + 1;
+        boolean isUnanimous = unanimityIds.stream().allMatch(id -> grantedIds.contains(id) || id == unsyncedVoterId);
         // A majority of empty disks may have been the only holders of committed entries.
-        return confirmedCount >= majority
-                || (grantedIds.containsAll(unanimityIds) && (!hasEntries || blankCount < majority));
+        return confirmedCount >= majority || (isUnanimous && (!hasEntries || blankCount < majority));
     }
 }

@@ -54,7 +54,7 @@ final class Delegation {
         long lastIndex;
         int flags;
         long contactNanos = node.getNowNanos();
-        boolean responsive = true;
+        boolean responsive;
         long relayedIndex;
         long lastIndexAtTick;
         int idleTickCount;
@@ -65,6 +65,7 @@ final class Delegation {
 
         Peer(int nodeId) {
             this.nodeId = nodeId;
+            responsive = !node.isRefusing(nodeId);
         }
 
         boolean hasFlag(int flag) {

@@ -163,18 +163,23 @@ final class Elections {
                 setDeadline(timeoutNanos + computeStaggerNanos());
             }
         }
-        group.send(
-                senderId,
-                new Message.VoteResult(
-                        group.getGroupId(),
-                        log.getTerm(),
-                        request.electionId(),
-                        granted,
-                        group.isConfirmed(),
-                        blank,
-                        !hasLiveLeader() && !log.getVoterIds().contains(node.getNodeId()),
-                        granted && !request.preVote() ? missingEntries : List.of(),
-                        granted ? tail : null));
+        boolean isUnsynced = group.sendsUnsyncedResults() && group.isConfirmed();
+        Message result = new Message.VoteResult(
+                group.getGroupId(),
+                log.getTerm(),
+                request.electionId(),
+                granted,
+                isUnsynced,
+                group.isConfirmed(),
+                blank,
+                !hasLiveLeader() && !log.getVoterIds().contains(node.getNodeId()),
+                granted && !request.preVote() ? missingEntries : List.of(),
+                granted ? tail : null);
+        if (isUnsynced) {
+            node.getOutbox().send(senderId, result);
+        } else {
+            group.send(senderId, result);
+        }
     }
 
     void onVoteResult(int senderId, Message.VoteResult result) {
@@ -190,14 +195,18 @@ final class Elections {
                     && (result.missingEntries().isEmpty()
                             || log.appendSuffix(
                                     requestedIndex, log.getDigest(requestedIndex), result.missingEntries()))) {
-                ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
+                if (!result.unsynced()) {
+                    ballot.addVote(senderId, result.granted(), result.confirmed(), result.blank());
+                } else if (result.granted()) {
+                    ballot.addUnsyncedVote(senderId);
+                }
             } else {
                 hasFoundDivergence = true;
             }
-            if (comparison == TailComparison.Result.DIVERGENT) {
+            if (comparison == TailComparison.Result.DIVERGENT && !result.unsynced()) {
                 ballot.addDivergentVote(senderId);
             }
-            if (result.learner()) {
+            if (result.learner() && !result.unsynced()) {
                 ballot.addLearner(senderId);
             }
             hasFoundAmbiguity = ballot.isAmbiguous(node.getNodeId());

@@ -98,6 +98,10 @@ final class FollowerRole {
         }
     }
 
+    Message.Witness createWitness() {
+        return new Message.Witness(group.getGroupId(), log.getTerm(), sequence, extendAbstention());
+    }
+
     void onLeaderNotice(Message.Notice notice) {
         // Only logs with digests, which need feature level 2, have abstentions.
         if (notice.digest() != 0) {
@@ -115,7 +119,12 @@ final class FollowerRole {
      * that cannot store the leader's entries ensures that by abstaining until it has them. Returns the last of those, or 0.
      */
     private long extendAbstention() {
-        if (log.getDurableIndex() > verifiedIndex || !group.isDelayingConfirmation()) {
+        // The election has given the leader every committed entry of an earlier term.
+        boolean mayHaveCommittedOthers = log.getDurableIndex() > verifiedIndex
+                && log.getEntryTerm(Math.max(
+                                log.getDurableIndex(), log.getSnapshot().index()))
+                        == log.getTerm();
+        if (mayHaveCommittedOthers || !group.isDelayingConfirmation()) {
             return 0;
         }
         abstentionIndex = leaderLastIndex;

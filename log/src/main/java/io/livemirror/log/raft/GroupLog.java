@@ -196,7 +196,7 @@ public final class GroupLog {
         return confirmed ? Long.MAX_VALUE : Math.min(unconfirmedIndex, getLastIndex() + 1);
     }
 
-    /** Returns whether the term, a confirmation and any installed snapshot are durable. No message may be sent before they are. */
+    /** Returns whether the term, a confirmation and any installed snapshot are durable. No message may promise them before. */
     boolean arePromisesDurable() {
         return wal.isDurable(promiseRecordNumber);
     }

@@ -185,6 +185,22 @@ final class Leadership {
         }
     }
 
+    /** The follower does not become responsive, because it could only queue further entries in its memory. */
+    void onWitness(int senderId, Message.Witness witness) {
+        FollowerProgress follower = findFollower(senderId);
+        if (follower != null && witness.sequence() >= follower.acknowledgedSequence) {
+            follower.acknowledgedSequence = witness.sequence();
+            follower.abstentionIndex = witness.abstentionIndex();
+            follower.contactNanos = node.getNowNanos();
+            follower.responsive = false;
+        }
+    }
+
+    long getIncarnation(int nodeId) {
+        FollowerProgress follower = findFollower(nodeId);
+        return follower == null ? 0 : follower.incarnation;
+    }
+
     void onDisconnected(int nodeId) {
         FollowerProgress follower = findFollower(nodeId);
         if (follower != null) {

@@ -59,6 +59,12 @@ sealed interface Message {
             int flags)
             implements Message {}
 
+    /**
+     * Replaces the {@link AppendResult} of a follower that cannot sync its promises. It states only that the follower was in no later
+     * term after the append with {@code sequence}, and abstains until {@code abstentionIndex}. A crash falsifies neither.
+     */
+    record Witness(int groupId, long term, long sequence, long abstentionIndex) implements Message {}
+
     /** What a voter has of a delegated log, whose last entry is of this term; see {@link Delegation}. {@code digest} is at {@code durableIndex}. */
     record Notice(int groupId, long term, long durableIndex, long digest, long lastIndex, int flags)
             implements Message {}
@@ -86,6 +92,7 @@ sealed interface Message {
     /**
      * Answers the request with {@code electionId}.
      *
+     * @param unsynced whether the voter's disk is stalled, so that a crash can make it forget this vote
      * @param blank whether the voter's disk has no record of any vote or entry
      * @param learner whether it has no leader and, as far as its log says, no vote
      * @param missingEntries what the voter has after the last entry of the request. The vote counts once the candidate has them too.
@@ -95,6 +102,7 @@ sealed interface Message {
             long term,
             long electionId,
             boolean granted,
+            boolean unsynced,
             boolean confirmed,
             boolean blank,
             boolean learner,

@@ -17,12 +17,17 @@ final class MessageCodec {
     private static final byte REMOVE = 6;
     private static final byte NOTICE = 7;
     private static final byte RELAY = 8;
+    /** Needs feature level 2. */
+    private static final byte WITNESS = 9;
 
     /** Marks the type of a message whose fields follow a digest. Only logs at feature level 2 have digests. */
     private static final int DIGEST_FLAG = 0x10;
 
     /** Marks the type of a vote that ends with {@link TailDigests}. */
     private static final int TAIL_FLAG = 0x20;
+
+    /** Marks the type of an unsynced vote, which needs feature level 2. */
+    private static final int UNSYNCED_FLAG = 0x40;
 
     private static final int MAX_FIXED_BYTES = 72;
 
@@ -85,8 +90,8 @@ final class MessageCodec {
             }
             case Message.VoteResult result -> {
                 TailDigests tail = result.tail();
-                putType(target, VOTE_RESULT | (tail == null ? 0 : TAIL_FLAG), result)
-                        .putLong(result.electionId());
+                int typeFlags = (tail == null ? 0 : TAIL_FLAG) | (result.unsynced() ? UNSYNCED_FLAG : 0);
+                putType(target, VOTE_RESULT | typeFlags, result).putLong(result.electionId());
                 Fields.putBoolean(target, result.granted());
                 Fields.putBoolean(target, result.confirmed());
                 Fields.putBoolean(target, result.blank());
@@ -103,6 +108,8 @@ final class MessageCodec {
                         .putInt(notice.flags());
             case Message.Relay relay ->
                 encodeEntries(relay.entries(), putType(target, RELAY, relay).putLong(relay.previousIndex()));
+            case Message.Witness witness ->
+                target.put(WITNESS).putLong(witness.sequence()).putLong(witness.abstentionIndex());
             case Message.TakeLeadership _ -> target.put(TAKE_LEADERSHIP);
             case Message.Remove remove -> target.put(REMOVE).putLong(remove.commitIndex());
         }
@@ -117,7 +124,7 @@ final class MessageCodec {
     private static Message decodeFields(int groupId, long term, ByteBuffer source) {
         byte type = source.get();
         long digest = (type & DIGEST_FLAG) == 0 ? 0 : source.getLong();
-        return switch (type & ~(DIGEST_FLAG | TAIL_FLAG)) {
+        return switch (type & ~(DIGEST_FLAG | TAIL_FLAG | UNSYNCED_FLAG)) {
             case APPEND ->
                 new Message.Append(
                         groupId,
@@ -157,6 +164,7 @@ final class MessageCodec {
                         term,
                         source.getLong(),
                         Fields.getBoolean(source),
+                        (type & UNSYNCED_FLAG) != 0,
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
                         Fields.getBoolean(source),
@@ -165,6 +173,7 @@ final class MessageCodec {
             case NOTICE ->
                 new Message.Notice(groupId, term, source.getLong(), digest, source.getLong(), source.getInt());
             case RELAY -> new Message.Relay(groupId, term, source.getLong(), digest, decodeEntries(source));
+            case WITNESS -> new Message.Witness(groupId, term, source.getLong(), source.getLong());
             case TAKE_LEADERSHIP -> new Message.TakeLeadership(groupId, term);
             case REMOVE -> new Message.Remove(groupId, term, source.getLong());
             default ->

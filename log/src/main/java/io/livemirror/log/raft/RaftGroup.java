@@ -154,6 +154,11 @@ public final class RaftGroup {
         return leadership == null ? 0 : leadership.getSuccessorId();
     }
 
+    /** Returns, on a leader, a number that changes when {@code nodeId} restarts, before that is confirmed. Returns 0 if unknown. */
+    public long getFollowerIncarnation(int nodeId) {
+        return leadership == null ? 0 : leadership.getIncarnation(nodeId);
+    }
+
     /** Like {@link #getLeaderId}, but returns 0 if the leader has been silent, as it may be about to be replaced. */
     public int getResponsiveLeaderId() {
         return leadership == null && elections.hasMissedHeartbeats() ? 0 : getLeaderId();
@@ -430,6 +435,7 @@ public final class RaftGroup {
                 send(senderId, new Message.AppendResult(groupId, getTerm(), -1, incarnation, false, 0, 0, 0, 0));
             case Message.AppendResult result
             when current && leadership != null -> leadership.onAppendResult(senderId, result);
+            case Message.Witness witness when current && leadership != null -> leadership.onWitness(senderId, witness);
             case Message.Notice notice when current -> onNotice(senderId, notice);
             case Message.Relay relay
             when current && log.getLastTerm() == getTerm() ->
@@ -483,6 +489,9 @@ public final class RaftGroup {
         }
         if (followerRole != null && leaderKnown) {
             followerRole.requestResult();
+            if (sendsUnsyncedResults()) {
+                node.getOutbox().send(followerRole.leaderId, followerRole.createWitness());
+            }
         }
     }
 
@@ -610,6 +619,10 @@ public final class RaftGroup {
         } else if (!node.isDiskStalled()) {
             deferredSends.add(() -> node.getOutbox().send(nodeId, message));
         }
+    }
+
+    boolean sendsUnsyncedResults() {
+        return node.sendsUnsyncedResults() && !log.arePromisesDurable();
     }
 
     void enterTerm(long term, boolean votes) {

@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 
 /**
  * All Raft groups of one node, as a single-threaded state machine. Its driver runs the tasks of the environment's log
@@ -47,6 +48,7 @@ public final class ReplicatedLog implements Closeable {
     private final Queue<RaftGroup> changedGroups = new ArrayDeque<>();
     private final WriteAheadLog.Listener walListener = new DurabilityListener();
     private final CatchUpWindows catchUpWindows = new CatchUpWindows();
+    private final IntHashSet refusingPeerIds = new IntHashSet();
 
     private final TransferSchedule transferSchedule;
     private final HeaderPool headerPool = new HeaderPool();
@@ -55,6 +57,7 @@ public final class ReplicatedLog implements Closeable {
     private IntConsumer unknownGroupHandler = _ -> {};
     private long nextTickNanos;
     private long nextDeadlineNanos;
+    private boolean hasFeatureLevel2;
     private boolean stopping;
     private boolean diskStalled;
     private boolean isWarmingUp;
@@ -112,6 +115,11 @@ public final class ReplicatedLog implements Closeable {
     /** Sets the check that the disk has room for new data. While it fails, the log counts as full. */
     public void setDiskSpaceCheck(BooleanSupplier check) {
         space.setDiskSpaceCheck(check);
+    }
+
+    /** Sets whether all nodes can decode the messages that release 0.4.0 has added. */
+    public void setFeatureLevel2(boolean isEnabled) {
+        hasFeatureLevel2 = isEnabled;
     }
 
     /** Discards a group for ever. */
@@ -264,6 +272,16 @@ public final class ReplicatedLog implements Closeable {
         return diskStalled;
     }
 
+    /** Returns whether members send {@link Message.Witness} and unsynced votes, instead of waiting for their disk. */
+    boolean sendsUnsyncedResults() {
+        return diskStalled && hasFeatureLevel2;
+    }
+
+    /** Returns whether {@code peerId} has refused a connection since its last message. */
+    boolean isRefusing(int peerId) {
+        return refusingPeerIds.contains(peerId);
+    }
+
     long getNowNanos() {
         return environment.clock().getMonotonicNanos();
     }
@@ -349,6 +367,7 @@ public final class ReplicatedLog implements Closeable {
         public void onMessage(int senderNodeId, ByteBuffer encoded) {
             List<Message> messages = MessageCodec.decode(encoded);
             environment.logExecutor().execute(() -> {
+                refusingPeerIds.remove(senderNodeId);
                 for (Message message : messages) {
                     RaftGroup group = groups.get(message.groupId());
                     if (group != null) {
@@ -362,7 +381,10 @@ public final class ReplicatedLog implements Closeable {
 
         @Override
         public void onRefused(int peerId) {
-            environment.logExecutor().execute(() -> groups.values().forEach(group -> group.onRefused(peerId)));
+            environment.logExecutor().execute(() -> {
+                refusingPeerIds.add(peerId);
+                groups.values().forEach(group -> group.onRefused(peerId));
+            });
         }
 
         @Override

@@ -79,4 +79,20 @@ class BallotTest {
         assertThat(adding.isWon(true)).isTrue();
         assertThat(replacing.isWon(true)).isFalse();
     }
+
+    @Test
+    void oneUnsyncedVoteCompletesUnanimityIfTheOthersAreAMajority() {
+        Ballot ballot = new Ballot(1, false, List.of(1, 2, 3), List.of(1, 2, 3));
+        ballot.addVote(1, true, true, false);
+        ballot.addUnsyncedVote(2);
+        ballot.addUnsyncedVote(3);
+        assertThat(ballot.isWon(true)).isFalse();
+        ballot.addVote(2, true, false, false);
+        assertThat(ballot.isWon(true)).isTrue();
+
+        Ballot twoVoterBallot = new Ballot(2, false, List.of(1, 2), List.of(1, 2));
+        twoVoterBallot.addVote(1, true, true, false);
+        twoVoterBallot.addUnsyncedVote(2);
+        assertThat(twoVoterBallot.isWon(true)).isFalse();
+    }
 }

@@ -426,6 +426,7 @@ public final class SourceNode implements IngestService, ServingStores {
 
     private void applyCatalog(Catalog newer) {
         catalog = newer;
+        log.setFeatureLevel2(newer.features().hasLevel2());
         exchange.setCatalog(newer);
         objects.setCatalog(newer);
         for (int sourceId : List.copyOf(replicas.keySet())) {

@@ -104,10 +104,7 @@ class MemoryAdmissionTest {
 
         SimulatedClient client = sendRows(sourceId, tables);
 
-        // A new member counts a stopped peer as responsive for one election timeout.
-        long timeoutNanos = 200 * Scheduler.MILLISECOND
-                + (stoppedNodeId == 0 ? 0 : cluster.options.log().electionTimeoutNanos());
-        assertThat(cluster.scheduler.runUntil(() -> client.savedSequence == 1, timeoutNanos))
+        assertThat(cluster.scheduler.runUntil(() -> client.savedSequence == 1, 200 * Scheduler.MILLISECOND))
                 .isTrue();
     }
 

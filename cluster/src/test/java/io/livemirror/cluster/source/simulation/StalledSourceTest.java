@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.SourceStatus;
+import io.livemirror.log.raft.GroupLog;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source saves whenever its sender reaches a majority, and otherwise reports why it does not. */
@@ -112,6 +114,66 @@ class StalledSourceTest {
         scheduler.runFor(Scheduler.SECOND);
 
         assertThat(restarted.findGroup(sender.sourceId).isConfirmed()).isTrue();
+        assertThat(sender.isSaving()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 3", "true, 0", "true, 3"})
+    void restartedMemberIsConfirmedWhileTheThirdCannotSyncATerm(boolean restartsLeader, int downtimeSeconds) {
+        SimulatedNode follower = cluster.getNode(leader.id % 3 + 1);
+        SimulatedNode stalled = cluster.getNode(follower.id % 3 + 1);
+        stallNextWrite(stalled, 30);
+        leader.findGroup(sender.sourceId).sealTerm();
+        assertThat(sender.isSaving()).isTrue();
+
+        checkRestart(restartsLeader ? leader : follower, downtimeSeconds);
+
+        stalled.cutPower();
+        stalled.start();
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void restartedMemberIsConfirmedWhileTheThirdCannotSyncASnapshot() {
+        SimulatedNode follower = cluster.getNode(leader.id % 3 + 1);
+        SimulatedNode stalled = cluster.getNode(follower.id % 3 + 1);
+        stallNextWrite(stalled, 150);
+        GroupLog stalledLog = stalled.findGroup(sender.sourceId).getLog();
+        long lastIndex = stalledLog.getLastIndex();
+        scheduler.runFor(120 * Scheduler.SECOND);
+        assertThat(stalledLog.getSnapshot().index()).isGreaterThan(lastIndex + 100);
+
+        checkRestart(follower, 3);
+
+        cluster.checkConvergence();
+    }
+
+    @Test
+    void unsyncedVoteCountsTowardNoMajority() {
+        SimulatedNode follower = cluster.getNode(leader.id % 3 + 1);
+        stallNextWrite(cluster.getNode(follower.id % 3 + 1), 10);
+        leader.kill();
+
+        assertThat(scheduler.runUntil(() -> cluster.findLeader(sender.sourceId) != null, 5 * Scheduler.SECOND))
+                .isFalse();
+
+        scheduler.runFor(5 * Scheduler.SECOND);
+        assertThat(sender.isSaving()).isTrue();
+    }
+
+    private void stallNextWrite(SimulatedNode node, int durationSeconds) {
+        node.addedWriteNanos = durationSeconds * Scheduler.SECOND;
+        scheduler.runFor(2 * Scheduler.SECOND);
+        node.addedWriteNanos = 0;
+    }
+
+    private void checkRestart(SimulatedNode node, int downtimeSeconds) {
+        node.kill();
+        scheduler.runFor(downtimeSeconds * Scheduler.SECOND);
+        node.start();
+        scheduler.runFor(3 * Scheduler.SECOND);
+
+        assertThat(node.findGroup(sender.sourceId).isConfirmed()).isTrue();
         assertThat(sender.isSaving()).isTrue();
     }
 
