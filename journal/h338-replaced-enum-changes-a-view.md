@@ -9,6 +9,11 @@ Through the fix of [H246](h246-view-names-a-renamed-enum.md), a cast failed with
 
 **Fix.** A conversion to an enum that is new to the source's mirrored tables carries the constants' labels over by their text. In the views of that table, the new type takes over its name.
 
-**Limit.** If another mirrored table had the new type before the conversion, the labels are not carried over, because a constant can belong to that table.
+That left the wrong answer for an enum that another table had, and for a backfill (`--case type_of_another_table --case backfill`). There, `EnumConversion` carries the labels over only in the
+views that read the column, and keeps them while the column is text. If such a view also uses the other enum, where the constant has another label, it fails.
 
-**Tests.** `LabelLineageTest.constantKeepsItsLabelWhenAColumnIsConvertedToANewType` and `ShardedViewTest.typeNameReturnsToTheNewTypeOfTheViewsColumn`. **Cost.** None.
+**Rejected.** Failing the view when its column becomes text would break the migration that creates the enum again meanwhile.
+
+**Limit.** PostgreSQL does not record the order of a rename and a conversion between two readings. The constant then keeps the label of the earlier reading.
+
+**Tests.** The conversion methods of `LabelLineageTest`, `constantKeepsItsLabelWhileItsColumnIsText`, and `ShardedViewTest.typeNameReturnsToTheNewTypeOfTheViewsColumn`. **Cost.** That refusal.

@@ -39,4 +39,33 @@ def check_other_table_keeps_type(context: Context, is_control: bool) -> None:
                   format_conversion("plan", "t", *["history"] * is_control))
 
 
-run_cases("replaced_enum_changes_view", check_temporary_type_name, check_other_table_keeps_type)
+def convert_after_label_reuse(context: Context, is_control: bool, *statements: str) -> None:
+    """Another table has the enum tier before `statements` run. The control renames no label."""
+    renames = ["ALTER TYPE plan RENAME VALUE 'premium' TO 'enterprise'", "ALTER TYPE plan RENAME VALUE 'pro' TO 'premium'"]
+    run_migration(context, "'premium'", "CREATE TYPE tier AS ENUM ('pro', 'premium', 'enterprise'); ALTER TABLE history ADD tier tier",
+                  *([] if is_control else renames), *statements)
+
+
+def check_type_of_another_table(context: Context, is_control: bool) -> None:
+    convert_after_label_reuse(context, is_control, format_conversion("tier", "t"))
+
+
+def check_backfill(context: Context, is_control: bool) -> None:
+    convert_after_label_reuse(context, is_control, "ALTER TABLE t ADD tier tier", "UPDATE t SET tier = plan::text::tier",
+                              "ALTER TABLE t DROP plan", "ALTER TABLE t RENAME tier TO plan")
+
+
+def check_through_text(context: Context, is_control: bool) -> None:
+    convert_after_label_reuse(context, is_control, format_conversion("text", "t"), format_conversion("tier", "t"))
+
+
+def check_former_definition_of_another_type(context: Context, is_control: bool) -> None:
+    """The view's enum gets the name and the labels that another had. The control gives it another name."""
+    name = "level" if is_control else "tier"
+    run_migration(context, "'premium'", "CREATE TYPE tier AS ENUM ('trial', 'premium', 'gold'); ALTER TABLE history ADD tier tier",
+                  "ALTER TYPE tier RENAME VALUE 'premium' TO 'silver'; ALTER TYPE tier RENAME TO grade", f"ALTER TYPE plan RENAME TO {name}",
+                  f"ALTER TYPE {name} RENAME VALUE 'premium' TO 'gold'; ALTER TYPE {name} RENAME VALUE 'pro' TO 'premium'")
+
+
+run_cases("replaced_enum_changes_view", check_temporary_type_name, check_other_table_keeps_type, check_type_of_another_table,
+          check_backfill, check_through_text, check_former_definition_of_another_type)

@@ -64,6 +64,11 @@ final class LabelLineage {
                 ViewBinding binding = view.binding();
                 if (binding != null) {
                     List<RenamedLabel> history = new ArrayList<>(binding.renamedLabels());
+                    if (!isStaged
+                            && ownTypes.contains(previous.type)
+                            && !TypeLineage.hasSameName(previous.type, current.type)) {
+                        removeOutdatedEntries(history, current.type, enums);
+                    }
                     Stream.concat(
                                     binding.renamedLabels().stream().map(RenamedLabel::label),
                                     previous.type.getLabels().stream()
@@ -84,23 +89,95 @@ final class LabelLineage {
         for (TableMapping mapping : input.mappings().values()) {
             PublishedTable table = tables.get(mapping.source().oid());
             for (PublishedColumn old : mapping.source().columns()) {
-                PublishedColumn column =
-                        table == null || old.enumLabels().isEmpty() ? null : table.findColumn(old.number());
-                if (column != null
-                        && !column.enumLabels().isEmpty()
-                        && old.type().details() instanceof EnumType from
-                        && column.type().details() instanceof EnumType to
-                        && !column.enumLabels().equals(old.enumLabels())) {
-                    Reading previous = createReading(from, old.enumLabels());
-                    if (!isStaged && Collections.disjoint(previous.oids, createReading(to, column.enumLabels()).oids)) {
-                        TypeLineage.followConversion(editor, mapping.tableId(), to);
-                        if (!ownTypes.contains(to) && !TypeLineage.hasSameName(from, to)) {
-                            followConversion(editor, previous, to, enums);
-                        }
+                if (isStaged || table == null) {
+                    continue;
+                }
+                for (PublishedColumn column : listSuccessors(old, table)) {
+                    if (!column.enumLabels().equals(old.enumLabels())) {
+                        followColumn(editor, input.sourceId(), mapping, old, column, savedReadings, enums);
                     }
                 }
             }
         }
+    }
+
+    /** Follows a conversion or a backfill of {@code old} to {@code column}, of which at least one is an enum. */
+    private static void followColumn(
+            CatalogEditor editor,
+            int sourceId,
+            TableMapping mapping,
+            PublishedColumn old,
+            PublishedColumn column,
+            List<Reading> savedReadings,
+            Set<SourceEnum> enums) {
+        Reading previous = findReading(old);
+        Reading current = findReading(column);
+        List<EnumType> knownTypes = current == null ? List.of() : listKnownTypes(current, savedReadings, enums);
+        if (previous != null && current != null) {
+            if (!Collections.disjoint(previous.oids, current.oids)) {
+                return;
+            }
+            if (column.number() == old.number()) {
+                TypeLineage.followConversion(editor, mapping.tableId(), current.type);
+                if (knownTypes.isEmpty()) {
+                    if (!TypeLineage.hasSameName(previous.type, current.type)) {
+                        followConversion(editor, previous, current.type, enums);
+                    }
+                    return;
+                }
+            }
+        }
+        new EnumConversion(
+                        sourceId,
+                        TableReplacement.findCurrentId(editor.getCatalog(), mapping.tableId()),
+                        mapping.columnIds().getOrDefault(old.number(), 0),
+                        previous == null ? null : previous.type,
+                        current == null ? null : current.type,
+                        knownTypes)
+                .updateViews(editor);
+    }
+
+    /** Returns the columns that the views of {@code old} can read from now on. A backfilled one can get its name later. */
+    private static List<PublishedColumn> listSuccessors(PublishedColumn old, PublishedTable table) {
+        PublishedColumn column = table.findColumn(old.number());
+        if (column != null) {
+            return List.of(column);
+        }
+        List<PublishedColumn> namesakes = table.columns().stream()
+                .filter(each -> each.name().equals(old.name()))
+                .toList();
+        return !namesakes.isEmpty() || old.enumLabels().isEmpty()
+                ? namesakes
+                : table.columns().stream()
+                        .filter(each -> each.number() > old.number()
+                                && !each.enumLabels().isEmpty())
+                        .toList();
+    }
+
+    /** Returns the definitions under which the mirror has had the enum before this reading. */
+    private static List<EnumType> listKnownTypes(Reading current, List<Reading> savedReadings, Set<SourceEnum> enums) {
+        return Stream.concat(
+                        savedReadings.stream()
+                                .filter(saved -> !Collections.disjoint(saved.oids, current.oids))
+                                .map(Reading::type),
+                        enums.stream().map(SourceEnum::type).filter(current.type::equals))
+                .toList();
+    }
+
+    /** Removes what another enum has left under the name that {@code type} takes, unless a source's definition needs it. */
+    private static void removeOutdatedEntries(List<RenamedLabel> history, EnumType type, Set<SourceEnum> enums) {
+        List<EnumType> namesakes = enums.stream()
+                .map(SourceEnum::type)
+                .filter(each -> TypeLineage.hasSameName(each, type))
+                .distinct()
+                .toList();
+        List<RenamedLabel> entries = List.copyOf(history);
+        history.removeIf(entry -> entry.typeName().equals(RenamedLabel.formatTypeName(type))
+                && namesakes.stream()
+                        .allMatch(each -> !entry.matchesDefinition(each, entry.label())
+                                && (!canHaveLabel(each, LabelResolver.findLabel(entries, each, entry.label()))
+                                        || entries.stream()
+                                                .anyMatch(other -> other.matchesDefinition(each, entry.label())))));
     }
 
     /** A column's conversion to the new enum {@code type} keeps the labels, also those that constants have got by a rename. */
@@ -199,7 +276,7 @@ final class LabelLineage {
         }
     }
 
-    private static boolean canHaveLabel(EnumType type, @Nullable String label) {
+    static boolean canHaveLabel(EnumType type, @Nullable String label) {
         return label == null || type.getLabels().contains(label);
     }
 
@@ -218,6 +295,13 @@ final class LabelLineage {
             }
         });
         return List.copyOf(readings.values());
+    }
+
+    private static @Nullable Reading findReading(PublishedColumn column) {
+        return column.type().details() instanceof EnumType type
+                        && !column.enumLabels().isEmpty()
+                ? createReading(type, column.enumLabels())
+                : null;
     }
 
     private static Reading createReading(EnumType type, List<String> enumLabels) {

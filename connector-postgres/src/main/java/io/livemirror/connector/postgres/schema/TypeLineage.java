@@ -60,6 +60,12 @@ final class TypeLineage {
         return first.hasName(second.schemaName(), second.name());
     }
 
+    /** Returns whether a cast in {@code queryText} can mean {@code type}. */
+    static boolean mayNameType(ViewBinding binding, String queryText, EnumType type) {
+        return mayHaveName(queryText, type.name())
+                || binding.renamedTypes().stream().anyMatch(rename -> hasSameName(rename.current(), type));
+    }
+
     private static boolean mayHaveName(String queryText, String name) {
         return queryText.toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT))
                 || name.contains("\"")

@@ -12,6 +12,7 @@ import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.TableHierarchy;
 import io.livemirror.core.schema.RenamedLabel;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
@@ -43,6 +44,12 @@ class LabelLineageTest {
 
     private CatalogEditor editor;
     private int tableCount = 1;
+
+    /** The type of the second table, if it differs from the first's. */
+    private Definition otherDefinition;
+
+    private int columnNumber = 2;
+    private String columnName = "plan";
 
     @ParameterizedTest
     @CsvSource({"2, false, false", "1, true, false", "1, false, true", "2, true, true"})
@@ -99,6 +106,83 @@ class LabelLineageTest {
             shard.readDefinition(new Definition(name, List.of("b", "a", "c"), List.of(5, 6, 7)), true);
             assertThat(resolveConstant(name)).isEqualTo("b");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "table0, 2, plan, b",
+        "table0, 3, plan, b",
+        "table0, 3, new_plan, b",
+        "table1, 2, plan, a",
+        "table0 table1, 2, plan,"
+    })
+    void conversionToTheEnumOfAnotherTableChangesOnlyTheColumnsViews(
+            String tableNames, int number, String name, String expectedLabel) {
+        List<ModelShard> shards = createShardsWithTwoEnums(tableNames);
+        shards.forEach(shard -> shard.readDefinition(EXCHANGED, true));
+        columnNumber = number;
+        columnName = name;
+        for (ModelShard shard : shards) {
+            shard.readDefinition(otherDefinition, false);
+            shard.readDefinition(otherDefinition, true);
+        }
+        assertThat(resolveConstant("tier")).isEqualTo(expectedLabel);
+    }
+
+    @Test
+    void conversionDoesNotGiveAConstantTheRenamesOfTheOtherEnum() {
+        List<ModelShard> shards = createShardsWithTwoEnums("table0");
+        otherDefinition = new Definition("tier", INITIAL.labels, otherDefinition.values);
+        shards.forEach(shard -> shard.readDefinition(INITIAL, true));
+        shards.forEach(shard -> shard.readDefinition(otherDefinition, true));
+        assertThat(resolveConstant("tier")).isEqualTo("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, b", "false, a"})
+    void constantKeepsItsLabelWhileItsColumnIsText(boolean isRenamed, String expectedLabel) {
+        List<ModelShard> shards = createShardsWithTwoEnums("table0");
+        Definition text = new Definition("text", List.of(), List.of());
+        for (Definition definition : List.of(isRenamed ? EXCHANGED : INITIAL, text, otherDefinition)) {
+            shards.forEach(shard -> shard.readDefinition(definition, true));
+        }
+        assertThat(resolveConstant("tier")).isEqualTo(expectedLabel);
+    }
+
+    @Test
+    void enumCanReachAFormerDefinitionOfAnother() {
+        List<ModelShard> shards = createShardsWithTwoEnums("table0 table1");
+        Definition renamed = new Definition("grade", List.of("c", "b"), INITIAL.values);
+        shards.forEach(shard -> shard.readDefinition(renamed, true));
+        for (List<String> labels : List.of(EXCHANGED.labels, INITIAL.labels)) {
+            otherDefinition = new Definition("plan", labels, otherDefinition.values);
+            shards.forEach(shard -> shard.readDefinition(renamed, true));
+        }
+        assertThat(resolveConstant("plan")).isEqualTo("b");
+        assertThat(resolveConstant("grade")).isEqualTo("c");
+    }
+
+    /** The view reads the enum columns of {@code tableNames}, which spaces separate. */
+    private List<ModelShard> createShardsWithTwoEnums(String tableNames) {
+        tableCount = 2;
+        otherDefinition = new Definition("tier", EXCHANGED.labels, List.of(5, 6));
+        createCatalog();
+        List<ModelShard> shards = List.of(new ModelShard(INITIAL, false), new ModelShard(INITIAL, false));
+        List<Integer> tableIds = new ArrayList<>();
+        List<ViewBinding.Reference> references = new ArrayList<>();
+        for (String name : tableNames.split(" ", -1)) {
+            TableSchema table = editor.getCatalog().findTable("public", name).schema();
+            ViewBinding.Column column =
+                    ViewBinding.Column.of(1, table.columns().get(1).id(), "plan", null);
+            references.add(
+                    new ViewBinding.Reference(null, name, tableIds.size(), null, 2, column.id() + 1, List.of(column)));
+            tableIds.add(table.id());
+        }
+        createView();
+        ViewDefinition view = editor.getCatalog().findView("public", "v");
+        editor.putView(view.withReferencedRelationIds(tableIds)
+                .withBinding(view.binding().withReferences(references)));
+        return shards;
     }
 
     @Test
@@ -207,7 +291,9 @@ class LabelLineageTest {
                     sourceId,
                     new Publication(
                             IntStream.range(0, tableCount)
-                                    .mapToObj(index -> createTable(index, definition))
+                                    .mapToObj(index -> createTable(
+                                            index,
+                                            index == 1 && otherDefinition != null ? otherDefinition : definition))
                                     .toList(),
                             List.of(),
                             null),
@@ -241,7 +327,16 @@ class LabelLineageTest {
                     .toList();
             List<PublishedColumn> columns = List.of(
                     new PublishedColumn(1, "id", 23, -1, DataType.INTEGER, null, "", List.of(), false),
-                    new PublishedColumn(2, "plan", 90, -1, type, null, "", enumLabels, false));
+                    new PublishedColumn(
+                            tableIndex == 0 ? columnNumber : 2,
+                            tableIndex == 0 ? columnName : "plan",
+                            90,
+                            -1,
+                            enumLabels.isEmpty() ? DataType.TEXT : type,
+                            null,
+                            "1",
+                            enumLabels,
+                            false));
             return new PublishedTable(
                     100 + tableIndex,
                     "public",
@@ -257,7 +352,7 @@ class LabelLineageTest {
                     false,
                     List.of(),
                     TableHierarchy.NONE,
-                    columns.size());
+                    columnNumber);
         }
     }
 }
