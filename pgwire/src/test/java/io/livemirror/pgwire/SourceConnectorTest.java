@@ -33,6 +33,21 @@ class SourceConnectorTest extends ServerTestBase {
     }
 
     @Test
+    void finishWaitsForAReconnection() throws Exception {
+        Files.writeString(directory.resolve("primary"), "one\n");
+        client.queryRows(formatCreateSource());
+        waitForLines("one");
+        Path markerDirectory = Files.createDirectory(directory.resolve("connecting"));
+        for (int index = 0; index < 4; index++) {
+            Files.createFile(markerDirectory.resolve("report-" + index));
+        }
+        client.queryRows("ALTER SOURCE shard FINISH");
+        assertThat(markerDirectory).isEmptyDirectory();
+        waitForRows("SELECT state FROM system.sources", "finished");
+        assertThat(client.queryRows("TABLE files.line")).containsExactly("one");
+    }
+
+    @Test
     void missingConnectorIsNamedAndItsSourceCanBeDropped() throws Exception {
         assertThat(client.queryError("CREATE SOURCE shard FROM POSTGRES 'url' PUBLICATION 'mirror'"))
                 .startsWith("0A000")

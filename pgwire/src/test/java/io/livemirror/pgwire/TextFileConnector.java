@@ -16,6 +16,7 @@ import io.livemirror.core.time.Clock;
 import io.livemirror.core.type.DataType;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -126,7 +127,11 @@ public final class TextFileConnector implements SourceConnector {
 
         @Override
         public ConnectorStatus findStatus() {
-            return new ConnectorStatus(sourceId, null, 1024L, error);
+            // Each file in the directory "connecting" causes one report of a reconnection.
+            File[] markerFiles =
+                    getFile(origin).resolveSibling("connecting").toFile().listFiles();
+            boolean isConnecting = markerFiles != null && markerFiles.length > 0 && markerFiles[0].delete();
+            return new ConnectorStatus(sourceId, isConnecting ? "connecting" : null, 1024L, error);
         }
 
         @Override
