@@ -97,6 +97,9 @@ class SessionInputTest {
             "" | date($1), cidr($2), oid($3), pg_typeof($3), regclass($4), pg_typeof($4) | '2027-01-06 23:30-05', '10.1.2.3/8', '1', 'edge'
             "" | 'ABC' LIKE ANY (ARRAY[c_citext]), $1 ~ ANY (ARRAY['b'::citext]), c_citext LIKE ANY ($2), pg_typeof($2) | 'ABC', '{abc}'
             "" | (SELECT string_agg(n, $1 COLLATE "de-x-icu") < 'Z' FROM unnest('{a}'::text[]) n) | ','
+            "" | c_citext = $1 COLLATE "POSIX" COLLATE "C", 'a'::char(3) = $2 COLLATE "C" COLLATE "C", $3 COLLATE "C" COLLATE "de-x-icu" < 'Z' | 'ABC', 'a ', 'a'
+            "" | strpos(c_citext, $1 COLLATE "C"), 'abc'::citext = $1 | 'ABC'
+            "" | $1 COLLATE "C" BETWEEN 'A'::citext AND 'C' | 'b'
             """)
     void parameterHasPostgresType(String types, String outputs, String arguments) throws Exception {
         assertSameRows(

@@ -58,8 +58,7 @@ final class CitextCalls {
             // An untyped parameter gets the overload's type, which its other uses then have.
             DataType declaredType =
                     overloads.get(overloadIndex).get(operands.size()).resolveType(DataType.UNKNOWN);
-            boolean isUntypedParameter =
-                    argument instanceof Expression.Parameter && argument.type().kind() == TypeKind.UNKNOWN;
+            boolean isUntypedParameter = Coercions.findUntypedParameter(argument) != null;
             operands.add(Coercions.coerceImplicitly(
                     isUntypedParameter ? Coercions.coerceImplicitly(argument, declaredType) : argument,
                     isIndex

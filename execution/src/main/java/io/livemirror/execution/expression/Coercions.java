@@ -190,14 +190,23 @@ public final class Coercions {
         return ScopedValue.where(PARAMETER_LISTENER, listener).call(action::get);
     }
 
+    /** Returns the untyped parameter that {@code expression} is, with or without COLLATE, which leaves it untyped. */
+    public static @Nullable Parameter findUntypedParameter(Expression expression) {
+        return expression.type().kind() == TypeKind.UNKNOWN
+                        && (expression instanceof Cast cast ? cast.operand() : expression)
+                                instanceof Parameter parameter
+                        && parameter.type().kind() == TypeKind.UNKNOWN
+                ? parameter
+                : null;
+    }
+
     /** Parses an untyped literal now, unless its value depends on the session. */
     private static Expression assignType(Expression expression, DataType type) {
         if (!(expression instanceof Literal constant && constant.isNull())) {
             type.refuseIfOpaque("a literal or parameter");
         }
-        // COLLATE leaves a parameter untyped.
-        if ((expression instanceof Cast cast ? cast.operand() : expression) instanceof Parameter parameter
-                && parameter.type().kind() == TypeKind.UNKNOWN) {
+        Parameter parameter = findUntypedParameter(expression);
+        if (parameter != null) {
             Parameter typed = new Parameter(parameter.index(), type.removeCollation());
             PARAMETER_LISTENER.orElse(_ -> {}).accept(typed);
             return typed;

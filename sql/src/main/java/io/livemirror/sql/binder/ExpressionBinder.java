@@ -289,7 +289,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
         Collation collation = ConstantBinder.applyCollation(operand.type(), collate.collation())
                 .findCollation();
         return Locales.applyCollation(
-                operand instanceof Literal || operand instanceof Expression.Parameter
+                operand instanceof Literal || Coercions.findUntypedParameter(operand) != null
                         ? operand
                         : Coercions.resolveUnknown(operand),
                 collation);

@@ -4,8 +4,10 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Locales;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -43,10 +45,14 @@ final class ParameterTypes {
     /** Returns {@code operands} for another use, with the types that their parameters have been given since. */
     List<Expression> applyTypes(List<Expression> operands) {
         return operands.stream()
-                .map(operand -> operand instanceof Expression.Parameter parameter
-                                && parameter.type().kind() == TypeKind.UNKNOWN
-                        ? bindParameter(parameter.index())
-                        : operand)
+                .map(operand -> {
+                    Expression.Parameter parameter = Coercions.findUntypedParameter(operand);
+                    return parameter == null
+                            ? operand
+                            : Locales.applyCollation(
+                                    bindParameter(parameter.index()),
+                                    operand.type().findCollation());
+                })
                 .toList();
     }
 
