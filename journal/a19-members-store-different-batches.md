@@ -38,6 +38,27 @@ The script's `--lose-disk` shows the result. If A and B have saved one copy, C h
 
 The logs cannot decide the first case: they look the same whichever of A and C had saved with B.
 
+## Without a lost disk (open)
+
+The script's `--restart-third` gives A the copy X and C the copy Y, and restarts B, which has neither, on its own disk. The source then waits for
+`admin recover`, although nothing was saved. The simulator reaches that state too, so it runs the command for a source whose sender gave out different items in its last term.
+
+No rule of the election can avoid that. These three histories end with the same disks, and the same memory on A and C:
+
+| History | Must win |
+| --- | --- |
+| B never had the batch. | Either |
+| B synced X and counted A's notice. It answered a query with X, and its own notices were lost. It restarted on a copy of its disk from before the batch. | X |
+| The same, with Y and C | Y |
+
+Any choice in the first history is thus a silent loss in one of the others, and both are within the promise of one old disk. The sender is no witness: it is the faulty party, it may be gone,
+and a query can see a batch whose acknowledgement never arrives. Only two changes would separate the histories:
+
+- Trust a restarted disk. That loses saved data after a restore of a disk, even with a correct sender.
+- Serve and acknowledge a batch only once a second member has synced that it is committed. That adds a sync and a round trip to every change of every sender, and replaces the commit protocol. It was not built.
+
+The source therefore fails closed, with an error that names the command.
+
 ## Rejected
 
 | Design | Why |

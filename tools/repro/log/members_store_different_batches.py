@@ -5,6 +5,7 @@ A proxy in front of node 2's ingest port changes one letter of a text value, as 
 serving replicas are then read in turn at the same snapshot. --control forwards the bytes unchanged.
 --without-checksums makes the sender look like one of release 0.3.0, so that only the members can find the difference.
 --lose-disk, in addition, stops all nodes before they find it, and empties one of the two disks with the saved version.
+--restart-third, in addition to --without-checksums, restarts node 3 without that batch and loses no disk (P69).
 """
 
 import signal
@@ -17,7 +18,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 
 from cluster import Ingest, encode_heartbeat, encode_transaction, get_micros, require, run_main, wait_until
-from fault_cluster import INGEST_OFFSET, FaultCluster, create_fault_cluster, create_insert, start_thread
+from fault_cluster import INGEST_OFFSET, FaultCluster, create_fault_cluster, create_insert, poll_until, start_thread
 
 SENT_TEXT, CHANGED_TEXT = "parcel-kxqz-1", "parcel-kxqy-1"
 PROXY_HOST = "127.0.0.2"
@@ -83,6 +84,21 @@ def check_disk_loss(cluster: FaultCluster, ingest: Ingest, timestamp: int) -> tu
     return rows == [(SENT_TEXT, "1")], f"the source waited for admin recover, and has {rows} after a reload"
 
 
+def check_restart(cluster: FaultCluster, ingest: Ingest, batch: bytes) -> tuple[bool, str]:
+    """Only nodes 1 and 2 get batch, which has sequence 21, and each from the sender."""
+    cluster.kill_nodes(3)
+    cluster.blocked_links.update({(1, 2), (2, 1)})
+    ingest.send(batch)
+    time.sleep(1)
+    cluster.blocked_links.clear()
+    cluster.extra_config = []
+    cluster.start_nodes(3)
+    cluster.wait_for_sql(3)
+    poll_until(lambda: ingest.saved_sequence == 21 or "different bytes" in cluster.describe_sources(1), 60)
+    is_saved = poll_until(lambda: ingest.saved_sequence == 21, 10)
+    return is_saved, f"after the restart of node 3, {is_saved=}: {cluster.describe_sources(1)}"
+
+
 def main() -> tuple[bool, str]:
     with create_fault_cluster() as cluster:
         cluster.memory = "1g"
@@ -104,7 +120,10 @@ def main() -> tuple[bool, str]:
             loses_disk = sequence == 21 and "--lose-disk" in sys.argv
             if loses_disk:
                 cluster.blocked_links.update({(1, 2), (2, 1), (2, 3), (3, 2)})
-            ingest.send(encode_transaction(sequence, timestamp, [row]) + encode_heartbeat(timestamp))
+            batch = encode_transaction(sequence, timestamp, [row]) + encode_heartbeat(timestamp)
+            if sequence == 21 and "--restart-third" in sys.argv:
+                return check_restart(cluster, ingest, batch)
+            ingest.send(batch)
             wait_until(lambda: ingest.saved_sequence == sequence, f"sequence={sequence} is saved")
             if loses_disk:
                 return check_disk_loss(cluster, ingest, timestamp)

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.livemirror.cluster.source.host.SourceNode;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.storage.SourceStore;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,26 +47,52 @@ class FullSpillDiskTest {
             sender.generates = false;
             cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
             cluster.waitUntil("the follower serves", cluster::isSettled);
-            cluster.objectStore.failureProbability = 1;
-            // Otherwise the replaced row versions can free as much memory as the new ones take.
-            SourceNode follower = cluster.getNode(2).process.sourceNode;
-            follower.holdHorizon(Duration.ofHours(1));
-            sender.generates = true;
-            cluster.scheduler.runFor(10 * Scheduler.SECOND);
-            cluster.waitUntil(
-                    "the follower has had no memory for 5 s",
-                    () -> findWatermark(cluster.getNode(2), sender) < sender.savedWatermarkMicros - 5_000_000);
 
-            cluster.objectStore.failureProbability = 0;
-            follower.holdHorizon(Duration.ZERO);
-            sender.generates = keepsLoad;
-
-            long watermarkMicros = sender.savedWatermarkMicros;
-            assertThat(findWatermark(cluster.getNode(2), sender)).isLessThan(watermarkMicros);
-            cluster.scheduler.runFor(7 * Scheduler.SECOND);
-            assertThat(findWatermark(cluster.getNode(2), sender)).isGreaterThanOrEqualTo(watermarkMicros);
-            cluster.checkConvergence();
+            checkCatchUpAfterOutage(cluster, sender, keepsLoad);
         }
+    }
+
+    @Test
+    void followerThatRestartsWithUploadedFilesCatchesUp() throws IOException {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+            SimulatedSender sender = cluster.addSender();
+            cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
+            cluster.waitUntil("the cluster settles", cluster::isSettled);
+            cluster.scheduler.runFor(5 * Scheduler.SECOND);
+            restartWithoutRoom(cluster.getNode(2));
+            cluster.waitUntil("the follower serves", cluster::isSettled);
+            assertThat(cluster.getNode(2).restoreCount).isPositive();
+            // A read without a cached copy would end the replay during the outage, and so stop the sender.
+            for (String key : cluster.objectStore.reliableStore.list("")) {
+                for (SimulatedNode node : cluster.nodes) {
+                    node.objectStore.cache.put(key, MemorySegment.ofArray(cluster.objectStore.reliableStore.get(key)));
+                }
+            }
+
+            checkCatchUpAfterOutage(cluster, sender, true);
+        }
+    }
+
+    private static void checkCatchUpAfterOutage(SimulatedCluster cluster, SimulatedSender sender, boolean keepsLoad) {
+        cluster.objectStore.failureProbability = 1;
+        // Otherwise the replaced row versions can free as much memory as the new ones take.
+        SourceNode follower = cluster.getNode(2).process.sourceNode;
+        follower.holdHorizon(Duration.ofHours(1));
+        sender.generates = true;
+        cluster.scheduler.runFor(10 * Scheduler.SECOND);
+        cluster.waitUntil(
+                "the follower has had no memory for 5 s",
+                () -> findWatermark(cluster.getNode(2), sender) < sender.savedWatermarkMicros - 5_000_000);
+
+        cluster.objectStore.failureProbability = 0;
+        follower.holdHorizon(Duration.ZERO);
+        sender.generates = keepsLoad;
+
+        long watermarkMicros = sender.savedWatermarkMicros;
+        assertThat(findWatermark(cluster.getNode(2), sender)).isLessThan(watermarkMicros);
+        cluster.scheduler.runFor(7 * Scheduler.SECOND);
+        assertThat(findWatermark(cluster.getNode(2), sender)).isGreaterThanOrEqualTo(watermarkMicros);
+        cluster.checkConvergence();
     }
 
     private static long findWatermark(SimulatedNode node, SimulatedSender sender) {
