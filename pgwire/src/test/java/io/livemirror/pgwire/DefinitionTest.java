@@ -81,6 +81,14 @@ class DefinitionTest extends ServerTestBase {
     }
 
     @Test
+    void realKeyIsNotWidened() throws IOException {
+        client.queryRows("CREATE TABLE reading (depth real PRIMARY KEY)");
+        assertThat(client.queryError("ALTER TABLE reading ALTER depth TYPE float8"))
+                .startsWith("0A000")
+                .contains("stored keys would change");
+    }
+
+    @Test
     void unconstrainedNumericKeepsTheScaleOfItsDefault() throws IOException {
         client.queryRows(
                 "ALTER TABLE parcel ADD length integer DEFAULT 7; ALTER TABLE parcel ALTER length TYPE numeric(12,2); ALTER TABLE parcel ALTER length TYPE numeric");

@@ -127,10 +127,14 @@ final class QueryRunner {
     private RowSource runWithRestarts(Supplier<RowSource> execution) {
         long waitStartNanos = 0;
         boolean isWaiting = false;
+        boolean hasEarlierSnapshot = state.transaction.hasChosenSnapshot();
         for (int attempt = 1; ; attempt++) {
             try {
                 return execution.get();
             } catch (StatementRestartException exception) {
+                if (hasEarlierSnapshot) {
+                    throw exception;
+                }
                 state.transaction.discardSnapshot();
                 waitStartNanos = isWaiting ? waitStartNanos : System.nanoTime();
                 isWaiting |= exception.interruptsMigrationWait();

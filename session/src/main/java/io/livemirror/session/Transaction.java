@@ -285,6 +285,10 @@ final class Transaction {
         definitions = savepoint.definitions;
     }
 
+    boolean hasChosenSnapshot() {
+        return snapshot != null && snapshot.findCatalog() != null;
+    }
+
     /** Lets the next query choose the transaction's snapshot and catalog. */
     void discardSnapshot() {
         if (snapshot != null) {

@@ -232,6 +232,7 @@ public final class TableEditor {
     private boolean changesKeyEncoding(ColumnSchema column, DataType type) {
         return keyColumnIds.contains(column.id())
                 && (type.getPhysicalType() != column.type().getPhysicalType()
+                        || (column.type().kind() == TypeKind.REAL && type.kind() == TypeKind.DOUBLE)
                         || type.getStoredType().scale()
                                 != column.type().getStoredType().scale());
     }

@@ -7,7 +7,9 @@ import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.core.type.DataType;
 import io.livemirror.definition.ddl.TableEditor;
+import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.objectstore.DirectoryObjectStore;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +41,14 @@ class FinishedSourceUpgradeTest extends MirrorTestBase {
         assertThat(cluster.queryRows("TABLE lost_task")).containsExactlyInAnyOrder("1|low|a", "2|high|b");
         assertThatThrownBy(() -> cluster.queryRows("SELECT max(level) FROM lost_task"))
                 .hasMessageContaining("TYPE text");
+
+        try (Connection reader = cluster.connect(1)) {
+            Sql.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            String query = "SELECT pg_typeof((SELECT note FROM pushed)), count(note) FROM pushed";
+            assertThat(Sql.queryRows(reader, query)).containsExactly("text|0");
+            cluster.execute("ALTER TABLE pushed ALTER COLUMN note TYPE varchar");
+            assertThat(Sql.queryRows(reader, query)).containsExactly("text|0");
+        }
 
         cluster.execute("ALTER TABLE lost_task ALTER COLUMN note TYPE text");
         cluster.getProcesses().killNode(1);

@@ -111,8 +111,10 @@ public final class FinishedTextMigration implements AutoCloseable {
                     .findFirst()
                     .ifPresent(source -> waitForCompletion(table, source));
         }
-        TableDefinition current = services.catalogs().getCatalog().tables().get(table.id());
+        Catalog newest = services.catalogs().getCatalog();
+        TableDefinition current = newest.tables().get(table.id());
         if (current != null
+                && newest.bindings().origins().containsKey(table.id())
                 && !request.catalog().bindings().origins().containsKey(table.id())
                 && current.schema().columns().stream()
                         .anyMatch(other -> other.id() == column.id()
