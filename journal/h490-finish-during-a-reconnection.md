@@ -6,14 +6,16 @@ A run of all reproduction scripts on a loaded machine failed once in tools/repro
 
 ## Cause
 
-`SourceFinisher` took one sample of the source's status, and refused on any problem in it. A connector reports "connecting" at the start of each
-session, for example after a change of leader. The nodes' logs were not kept, so the reason for that session's start is unknown.
+A connector reports "connecting" at the start of each session, for example after a change of leader. `SourceReadiness` took that for a load once it
+had lasted 2 s. The nodes' logs were not kept, so the reason for that session's start is unknown.
 
 ## Fix
 
-Both samples of the status now refuse only if the problem lasts 5 s. That also covers an election and a replica that is about to serve. The
-checks for a loading table and for a changed definition are as before.
+`FINISH` and `ACTIVATE` wait for the outcome of the connection attempt, for at most 30 s.
+
+The first attempt assumed that `SourceFinisher` took one sample of the status, and repeated it for 5 s. Its test passed without it, which showed the
+existing 2 s. That change was only a higher limit, and is undone.
 
 ## Test and cost
 
-`SourceConnectorTest.finishWaitsForAReconnection`. The refusal of a source that has a lasting error comes 5 s later.
+`SourceConnectorTest.finishWaitsForAReconnection`. If a connection attempt hangs, the refusal comes after 30 s instead of 2 s.

@@ -37,12 +37,9 @@ class SourceConnectorTest extends ServerTestBase {
         Files.writeString(directory.resolve("primary"), "one\n");
         client.queryRows(formatCreateSource());
         waitForLines("one");
-        Path markerDirectory = Files.createDirectory(directory.resolve("connecting"));
-        for (int index = 0; index < 4; index++) {
-            Files.createFile(markerDirectory.resolve("report-" + index));
-        }
+        Path markerFile = Files.createFile(directory.resolve("reconnect"));
         client.queryRows("ALTER SOURCE shard FINISH");
-        assertThat(markerDirectory).isEmptyDirectory();
+        assertThat(markerFile).doesNotExist();
         waitForRows("SELECT state FROM system.sources", "finished");
         assertThat(client.queryRows("TABLE files.line")).containsExactly("one");
     }

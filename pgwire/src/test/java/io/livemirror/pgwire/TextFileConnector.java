@@ -16,7 +16,6 @@ import io.livemirror.core.time.Clock;
 import io.livemirror.core.type.DataType;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -34,6 +33,7 @@ public final class TextFileConnector implements SourceConnector {
 
     final List<String> calls = new CopyOnWriteArrayList<>();
     private final ConnectorServices services;
+    private volatile long reconnectionEndMicros;
 
     /** The only reference to this class is its entry in {@code META-INF/services}. */
     public static final class Factory implements ConnectorFactory {
@@ -97,6 +97,16 @@ public final class TextFileConnector implements SourceConnector {
         calls.add("change to " + getFile(origin).getFileName());
     }
 
+    /** If the file "reconnect" exists, the followers report a reconnection for the next 3 s. */
+    @Override
+    public long readClockMicros(SourceOrigin origin) {
+        long nowMicros = Clock.SYSTEM.getWallMicros();
+        if (getFile(origin).resolveSibling("reconnect").toFile().delete()) {
+            reconnectionEndMicros = nowMicros + 3_000_000;
+        }
+        return nowMicros;
+    }
+
     @Override
     public void releaseSource(int sourceId, String sourceName, SourceOrigin origin) {
         calls.add("release " + getFile(origin).getFileName());
@@ -127,10 +137,7 @@ public final class TextFileConnector implements SourceConnector {
 
         @Override
         public ConnectorStatus findStatus() {
-            // Each file in the directory "connecting" causes one report of a reconnection.
-            File[] markerFiles =
-                    getFile(origin).resolveSibling("connecting").toFile().listFiles();
-            boolean isConnecting = markerFiles != null && markerFiles.length > 0 && markerFiles[0].delete();
+            boolean isConnecting = Clock.SYSTEM.getWallMicros() < reconnectionEndMicros;
             return new ConnectorStatus(sourceId, isConnecting ? "connecting" : null, 1024L, error);
         }
 

@@ -76,6 +76,11 @@ final class SourceRows {
                 : null;
     }
 
+    boolean isConnecting(SourceDefinition source) {
+        ConnectorStatus connector = connectors.get(source.id());
+        return connector != null && ConnectorStatus.CONNECTING.equals(connector.loadProgress());
+    }
+
     @Nullable
     String findLoadProblem(SourceDefinition source) {
         List<String> loadingNames = listTableNames(source, TableState.LOADING);

@@ -12,4 +12,7 @@ public record ConnectorStatus(
         int sourceId,
         @Nullable String loadProgress,
         @Nullable Long retainedLogBytes,
-        @Nullable String error) {}
+        @Nullable String error) {
+    /** The {@code loadProgress} of a session that has neither begun to follow nor failed. */
+    public static final String CONNECTING = "connecting";
+}

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class SourceFinisher {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long PROBLEM_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final long PROBLEM_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int PROGRESS_TIMEOUT_SECONDS = 60;
@@ -175,7 +174,7 @@ public final class SourceFinisher {
             boolean isStalled = isForced && isStalledBeforeDdl(catalog, source);
             requireNoProblem(source, loadProblems.findProblem(catalog, source), TABLE_ADVICE);
             if (origin != null && !isForced) {
-                requireNoProblem(source, findPersistentProblem(catalog, source), TABLE_ADVICE);
+                requireNoProblem(source, queryProblems.findProblem(catalog, source), TABLE_ADVICE);
             }
             if (!hasChanged(catalog, catalogs.refresh(), source)) {
                 requireNoProblem(
@@ -215,22 +214,11 @@ public final class SourceFinisher {
                 throw createRefusal(
                         source, "its watermark has not advanced for " + PROGRESS_TIMEOUT_SECONDS + " s" + FORCE_ADVICE);
             } else if (nowNanos - checkNanos > PROBLEM_CHECK_NANOS) {
-                requireNoProblem(source, findPersistentProblem(catalog, source), FORCE_ADVICE);
+                requireNoProblem(source, queryProblems.findProblem(catalog, source), FORCE_ADVICE);
                 checkNanos = nowNanos;
             }
             LockSupport.parkNanos(POLL_NANOS);
         }
-    }
-
-    /** Ignores a problem that ends within {@link #PROBLEM_CHECK_NANOS}, such as the reconnection after a change of leader. */
-    private @Nullable String findPersistentProblem(Catalog catalog, SourceDefinition source) {
-        long startNanos = System.nanoTime();
-        String problem = queryProblems.findProblem(catalog, source);
-        while (problem != null && System.nanoTime() - startNanos < PROBLEM_CHECK_NANOS) {
-            LockSupport.parkNanos(PROBLEM_POLL_NANOS);
-            problem = queryProblems.findProblem(catalog, source);
-        }
-        return problem;
     }
 
     /** Returns the lowest replica's, because any replica can be the one that reports the tables' states. */

@@ -99,7 +99,7 @@ public final class SourceSession {
         TableLoad currentLoad = load;
         String progress = null;
         if (current == null) {
-            progress = sessionError == null ? "connecting" : null;
+            progress = sessionError == null ? ConnectorStatus.CONNECTING : null;
         } else if (currentLoad != null) {
             progress = "%s; %d tables remain".formatted(currentLoad.describeProgress(), current.getUnloadedCount());
         }
