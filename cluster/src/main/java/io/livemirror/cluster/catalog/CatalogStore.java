@@ -30,7 +30,9 @@ public final class CatalogStore {
     public static final String OWNER_PREFIX = "owner/";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStore.class);
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
+    /** Catalogs that release 0.4.0 may have to read keep this version. */
+    private static final int LEVEL_2_FORMAT_VERSION = 4;
     /** Tombstones, and catalogs that release 0.3.0 may have to read, keep this version. */
     private static final int LEVEL_1_FORMAT_VERSION = 3;
 
@@ -56,8 +58,14 @@ public final class CatalogStore {
     }
 
     public static byte[] encodeCatalog(Catalog catalog) throws IOException {
-        int formatVersion = catalog.features().hasLevel2() ? FORMAT_VERSION : LEVEL_1_FORMAT_VERSION;
-        return prependHeader(formatVersion, MAPPER.writeValueAsBytes(catalog));
+        return prependHeader(selectFormatVersion(catalog.features()), MAPPER.writeValueAsBytes(catalog));
+    }
+
+    private static int selectFormatVersion(FeatureLevels features) {
+        if (features.hasLevel3()) {
+            return FORMAT_VERSION;
+        }
+        return features.hasLevel2() ? LEVEL_2_FORMAT_VERSION : LEVEL_1_FORMAT_VERSION;
     }
 
     /** Decodes a version. {@code key} names {@code content} in errors. */
