@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory that holds the verified parts of a node's files. Reads fill one segment after another. A full pool gets the
  * next segment by sweeping the oldest one, which evicts the buffers that nothing has used since its last sweep. Memory is
- * reused in place, because giving each file stable addresses costs seven times as much; see journal/buffer-pool.md.
+ * reused in place, because giving each file stable addresses costs seven times as much; see journal/decisions/buffer-pool.md.
  * Thread-safe.
  */
 public final class BufferPool {

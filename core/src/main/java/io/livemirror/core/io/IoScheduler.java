@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The queues of this process, which runs one node, for its disk and its object store. The log uses none of them, so it
- * waits only for the bytes that are in flight. journal/buffer-pool.md has the measurements behind the bounds.
+ * waits only for the bytes that are in flight. journal/decisions/buffer-pool.md has the measurements behind the bounds.
  */
 public final class IoScheduler {
     public static final int DISK_REQUEST_BYTES = 256 << 10;

@@ -26,7 +26,7 @@ final class LocalDisk implements Disk {
     /** The end of a long scan releases thousands of files at once. */
     private static final PacedCloser TEMPORARY_FILE_CLOSER = new PacedCloser("temporary-file-deletion", 16_384);
 
-    /** Discarding 32 MiB at once occupies a device for 20 ms; see journal/paced-deletion.md. */
+    /** Discarding 32 MiB at once occupies a device for 20 ms; see journal/decisions/paced-deletion.md. */
     private static final long TRUNCATION_STEP_BYTES = 2 << 20;
 
     @Override

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
  * Closes the last references to deleted files in the background, one at a time and with pauses.
  *
  * <p>The file system frees a file's blocks at that moment. If it also discards them, a burst of such closes occupies the
- * device and delays the log's fsync; see journal/paced-deletion.md.
+ * device and delays the log's fsync; see journal/decisions/paced-deletion.md.
  */
 public final class PacedCloser {
     /** A pause is this many times as long as the preceding close, so a device that frees quickly is not slowed down. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Disk reads that are in flight together and bypass the page cache, which takes a quarter of the CPU time of buffered reads; see
- * journal/direct-reads.md. A read that fails is skipped. Its caller then repeats it with {@link ReadableFile#readBytes},
+ * journal/decisions/direct-reads.md. A read that fails is skipped. Its caller then repeats it with {@link ReadableFile#readBytes},
  * which repairs or reports the failure. For one thread.
  */
 public final class ReadBatch {

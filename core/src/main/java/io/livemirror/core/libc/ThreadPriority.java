@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 public final class ThreadPriority {
     /**
      * Against a thread of normal priority on the same core, 10 gets about a tenth of the time. 19 lets replay wake sooner
-     * but starves queries on a saturated machine (journal/query-scheduler.md).
+     * but starves queries on a saturated machine (journal/decisions/query-scheduler.md).
      */
     private static final int NICE_VALUE = 10;
 

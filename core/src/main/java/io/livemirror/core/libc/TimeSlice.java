@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>On a busy machine Linux often wakes a thread on a core that is running another one, and lets it wait for the end of
  * that thread's slice, about 3 ms. From version 6.12, a thread with a shorter slice preempts instead. The request needs
- * no privilege and does not change the thread's share of CPU time. See journal/lag-tail.md.
+ * no privilege and does not change the thread's share of CPU time. See journal/decisions/lag-tail.md.
  */
 public enum TimeSlice {
     /** For a thread that passes messages on. It is the shortest slice that Linux allows. */

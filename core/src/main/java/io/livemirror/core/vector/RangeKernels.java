@@ -4,7 +4,7 @@ import jdk.incubator.vector.LongVector;
 
 /**
  * Loops for the range of longs, which are not inlined, so that the compiler's view of one caller cannot spoil them. A Vector API
- * loop was compiled to code that allocates every vector; see journal/large-groupings.md.
+ * loop was compiled to code that allocates every vector; see journal/decisions/large-groupings.md.
  */
 final class RangeKernels {
     /** Before AVX-512, x86 has no instruction for the minimum of longs. */

@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Limits a pool to the cores that other work leaves idle, minus a headroom. A low OS priority alone does not protect replay:
- * when no core is idle, Linux wakes a replay thread on a core that may be running another one (journal/query-scheduler.md).
+ * when no core is idle, Linux wakes a replay thread on a core that may be running another one (journal/decisions/query-scheduler.md).
  *
  * <p>The pool's minimum is CPU time and not a slot count, because on a saturated machine a slot gets a fraction of a core.
  */

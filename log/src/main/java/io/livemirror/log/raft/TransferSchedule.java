@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Paces the leadership transfers from and to one node. Each transfer delays its source by a few round trips, and gives
- * the successor work for which it may not have compiled code yet. journal/rejoin.md has the measurements.
+ * the successor work for which it may not have compiled code yet. journal/decisions/rejoin.md has the measurements.
  */
 final class TransferSchedule {
     private static final long OPTIONAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Accepts PostgreSQL clients. Each connection has a platform thread that blocks in its socket, so a query costs one
- * wake-up, and a long planning or formatting step cannot delay another connection (journal/sql-connections.md).
+ * wake-up, and a long planning or formatting step cannot delay another connection (journal/decisions/sql-connections.md).
  */
 public final class PgwireServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PgwireServer.class);

@@ -24,7 +24,7 @@ final class ResponseEncoder implements ResultReceiver {
     static final char CLOSE_COMPLETE = '3';
     static final char NO_DATA = 'n';
 
-    /** A reply of more rows is an export, whose formatting must not take the CPU from replay (journal/sql-connections.md). */
+    /** A reply of more rows is an export, whose formatting must not take the CPU from replay (journal/decisions/sql-connections.md). */
     private static final long EXPORT_ROW_COUNT = 100_000;
 
     private final MessageWriter writer;

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Allocates the memory of a large Java heap in huge pages, on all cores. ZGC keeps its heap in a shared memory file, which it
  * would allocate on one thread. For such a file, Linux by default ignores {@code -XX:+UseTransparentHugePages} but honors an
- * explicit collapse. See journal/replay-cost.md and journal/rejoin.md.
+ * explicit collapse. See journal/decisions/replay-cost.md and journal/decisions/rejoin.md.
  */
 public final class HeapPages {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapPages.class);

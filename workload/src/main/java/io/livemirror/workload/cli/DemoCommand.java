@@ -35,7 +35,7 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Subcommand, Callable<Integer> {
     private static final int PREFERRED_BASE_PORT = 5440;
     private static final int MAX_WARM_UP_SECONDS = 8;
-    /** Below this, bin/livemirror also turns off the optimizing compiler; see journal/small-machines.md. */
+    /** Below this, bin/livemirror also turns off the optimizing compiler; see journal/decisions/small-machines.md. */
     private static final int MIN_LARGE_MACHINE_CORE_COUNT = 8;
 
     private static final QueryMix QUERY_MIX = new QueryMix(3, 0, 0, 0, true);

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 
 /**
  * Adapts the mappings to a server that may have lost DDL, and so can give an OID or an {@code attnum} to another object. A
- * number then shows a rename only if the server still has a catalog row that is no older (journal/h116-reused-column-number.md).
+ * number then shows a rename only if the server still has a catalog row that is no older (journal/bugs/h116-reused-column-number.md).
  */
 public final class DivergedMappings {
     /** Above every {@code attnum}. */

@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Copies a table in the order of its keys, one chunk per snapshot and per transaction of the log (journal/b20-interrupted-load.md). */
+/** Copies a table in the order of its keys, one chunk per snapshot and per transaction of the log (journal/bugs/b20-interrupted-load.md). */
 final class ChunkCopier {
     private static final int MAX_CHUNK_BYTES = 4 << 20;
     private static final int FIRST_ROW_LIMIT = 1024;

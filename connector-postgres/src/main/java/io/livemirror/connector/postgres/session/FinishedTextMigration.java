@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Does the work of {@link TextColumnMigration} for the tables whose PostgreSQL sources all finished before release 0.3.0,
- * which deleted their states. It runs when a node starts (journal/b15-finished-source-types.md). Thread-safe.
+ * which deleted their states. It runs when a node starts (journal/bugs/b15-finished-source-types.md). Thread-safe.
  */
 public final class FinishedTextMigration implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FinishedTextMigration.class);

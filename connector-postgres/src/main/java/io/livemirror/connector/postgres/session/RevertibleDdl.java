@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains {@link TableOrigin#revertMicros} for DDL that was read ahead of the stream. The entries are removed before the
- * first batch that can have the DDL's transaction or one of its effects (journal/h7-forced-finish.md). Callers hold the lock.
+ * first batch that can have the DDL's transaction or one of its effects (journal/bugs/h7-forced-finish.md). Callers hold the lock.
  */
 final class RevertibleDdl {
     private final ConnectorContext context;

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the source's catalog, which shows only that DDL has committed between two readings, and not where. So no batch
  * reaches the log before a reading that follows all of it, and a table that such a reading finds altered refuses the
- * snapshots up to that reading (journal/b5-ddl-position.md).
+ * snapshots up to that reading (journal/bugs/b5-ddl-position.md).
  */
 final class SchemaWatcher {
     private static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

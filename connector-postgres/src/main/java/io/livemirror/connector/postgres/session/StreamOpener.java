@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds where a session's stream starts: at the saved position, once the server has shown that it has the history that
- * the mirror applied, or in a new slot, after which every table is loaded (journal/source-history.md).
+ * the mirror applied, or in a new slot, after which every table is loaded (journal/decisions/source-history.md).
  */
 final class StreamOpener {
     private static final long PUBLICATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

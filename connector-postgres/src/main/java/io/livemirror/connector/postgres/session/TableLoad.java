@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to load one table while the stream continues (journal/postgres-connector.md).
+ * One attempt to load one table while the stream continues (journal/decisions/postgres-connector.md).
  *
  * <ol>
  *   <li>The table's changes start to go to a spool file.

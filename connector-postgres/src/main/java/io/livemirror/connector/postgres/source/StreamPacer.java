@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * Keeps the reader of a busy stream a few milliseconds behind the WAL sender. That sender writes each message as a packet,
  * which is four fifths of its work, unless the receive window is closed: its kernel then merges the writes. So the socket has
  * a small buffer, which fills during each pause. The pauses follow the send times in the stream, so a reader that is further
- * behind never pauses (journal/postgres-throughput.md).
+ * behind never pauses (journal/decisions/postgres-throughput.md).
  */
 public final class StreamPacer {
     /** The delay exceeds the interval of heartbeats by this, so that the next one has been sent when a pause ends. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tables that can have had a partition or a child only between two readings, whose rows the stream never sent.
- * Their own catalog rows show nothing of it (journal/b6-transient-partition.md). One thread at a time uses it.
+ * Their own catalog rows show nothing of it (journal/bugs/b6-transient-partition.md). One thread at a time uses it.
  */
 public final class TransientMemberDetector {
     /** ANALYZE resets {@code relhassubclass}, with a new row version. The slot's horizon precedes all DDL that the stream has not passed. */

@@ -94,7 +94,7 @@ in flight. The bound is 6 × 256 KiB, between the last two rows.
 
 ## Beyond memory
 
-The run in [the manual](../docs/buffer-pool.md#measurements) held its rate under eight cold scans, but p99 lag is above 50 ms with
+The run in [the manual](../../docs/buffer-pool.md#measurements) held its rate under eight cold scans, but p99 lag is above 50 ms with
 them. By minute it was 36, 45, 54, 62, 79 and 65 ms, which was the run's only failure; its 88,162 answers were right.
 The figures for S3 count the node's network
 bytes, which include the background fill of the cache.

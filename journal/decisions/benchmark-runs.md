@@ -1,6 +1,6 @@
 # Benchmark runs
 
-The runs behind [the benchmarks](../docs/benchmarks.md), and then the figures of earlier releases that were not measured again.
+The runs behind [the benchmarks](../../docs/benchmarks.md), and then the figures of earlier releases that were not measured again.
 
 ## 0.3.0
 
@@ -53,7 +53,7 @@ The timeout was too short: it ended all six runs of the main suite during DuckDB
 ## Earlier releases: the main benchmark
 
 These runs used 32-core AMD EPYC virtual machines with 128 GiB and one disk. Three nodes with `--memory 16g` shared 24
-cores, and the generator and clients had 8. [Benchmark method](../docs/benchmark-method.md) defines the workload and the checks.
+cores, and the generator and clients had 8. [Benchmark method](../../docs/benchmark-method.md) defines the workload and the checks.
 No run had a wrong answer.
 
 The processors and disks of these machines differ. Rows marked A ran on one machine with AVX-512, and rows marked B on
@@ -150,7 +150,7 @@ stale or failed with their node.
 
 ## Earlier releases: scenarios
 
-[Benchmark method](../docs/benchmark-method.md) defines the scenarios. **No run had a wrong answer.**
+[Benchmark method](../../docs/benchmark-method.md) defines the scenarios. **No run had a wrong answer.**
 
 ### On 32 cores
 
@@ -204,7 +204,7 @@ million changes**, which includes generating and sending them.
 
 ## Earlier releases: other interfaces and peers
 
-Timings of what the [main benchmark](../docs/benchmark-method.md) does not use. They are from one run of commit `6dcc011` on an
+Timings of what the [main benchmark](../../docs/benchmark-method.md) does not use. They are from one run of commit `6dcc011` on an
 otherwise idle 32-core AMD EPYC virtual machine, unless stated.
 
 ### Method
@@ -306,6 +306,6 @@ no rate. [The journal](measuring-on-virtual-machines.md) lists those runs.
 
 - `ingest` parses on one thread. Use one process per source, or the Java client.
 - An export takes 4 to 8 times as long as DuckDB's, much of it the fixed cost of a new JVM.
-- An update costs about 0.2 µs for each column that it omits ([storage](../docs/internals/storage.md#measurements)).
+- An update costs about 0.2 µs for each column that it omits ([storage](../../docs/internals/storage.md#measurements)).
 - Idle CPU grows with the number of sources, and is higher just after their creation, when the table above measures it. From
   40 s after it, 200 sources with 207 tables took 11 to 17% of a core per node (`f6a180f`, on a busy machine).

@@ -6,7 +6,7 @@ Each row is one run, with all nodes on one 32-core virtual machine that other te
 ## Stress test
 
 `tools/repro/stress/random_schema_load.py --seed SEED --seconds 1800`, on `1g` nodes. An earlier build had failed with both seeds after about 20 minutes: once it did
-not catch up, and once a query got `53200`. Neither failure repeated, so [H171](h171-short-queries-lose-their-snapshot.md) and [H172](h172-one-flush-per-row.md) are only their likely causes.
+not catch up, and once a query got `53200`. Neither failure repeated, so [H171](../bugs/h171-short-queries-lose-their-snapshot.md) and [H172](../bugs/h172-one-flush-per-row.md) are only their likely causes.
 
 | Seed | Build | Cores | Result | Rounds | Longest catch-up | Peak memory |
 | --- | --- | --- | --- | --- | --- | --- |

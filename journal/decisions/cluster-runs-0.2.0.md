@@ -8,7 +8,7 @@ The environment limits the lag. Traffic passed through user-space tunnels that t
 a round trip took about 4 ms at the median. Processor speed differed by up to 2 times between machines, and CPU steal,
 usually under 10%, came in bursts of up to 54%. Machines that had shown the most steal were left out of later runs.
 
-Clocks were synchronized to about 1 ms, because [skew counts as lag](../docs/internals/replication.md#watermarks-and-lag). In the runs of the next
+Clocks were synchronized to about 1 ms, because [skew counts as lag](../../docs/internals/replication.md#watermarks-and-lag). In the runs of the next
 four sections, every machine had these settings, which also reach the tunnels' own connections. The first keeps uploads from
 overflowing the tunnels' queues.
 
@@ -23,7 +23,7 @@ livemirror bench --servers NODES --sources S --rows R --rate RATE --warm-up 40s 
 ```
 
 Six nodes had 48 sources and 100 million rows, and the larger clusters had both in proportion. Each generator machine sent up to 2.5
-million changes a second, as [Benchmark method](../docs/benchmark-method.md#several-machines) describes. Every run achieved at least 99.9% of
+million changes a second, as [Benchmark method](../../docs/benchmark-method.md#several-machines) describes. Every run achieved at least 99.9% of
 its rate, without backpressure. Two ran for 3 minutes.
 
 | Nodes | Changes/s | Commit | Lag p50 | Lag p99 by minute, ms | Round trip p99 | Node CPU s per million changes |
@@ -134,7 +134,7 @@ during its preload, it did not measure the rewrite backlog, and its final hash t
 With 1.14 billion rows, the data is 20 times the node's memory and the keys are 4.8 times. All of the
 node's memory is then 1.8 bytes per row, of which the page cache is 0.5 and the bitmaps 0.125. Ten times the rows cost 1.7 times
 the CPU per change. **Only the smallest run met the lag limit, and none of the three had queries.** They predate the buffer
-pool, whose [own measurements](../docs/buffer-pool.md#measurements) include scans from the disk.
+pool, whose [own measurements](../../docs/buffer-pool.md#measurements) include scans from the disk.
 
 ## Faults on separate machines
 

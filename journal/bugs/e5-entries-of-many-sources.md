@@ -1,7 +1,7 @@
 # E5: a bulk load from many sources stopped nodes
 
 **Found by** an independent test of the limits, with `tools/repro/stress/bulk_load_exhausts_node_memory.py`. The overflow of the
-connections' queues had been seen in [a promise check](independent-check.md).
+connections' queues had been seen in [a promise check](../decisions/independent-check.md).
 
 **Symptom.** 150 sources inserted rows of 1.1 MB into nodes of `1g`. Nodes ran out of heap or of direct memory within 30 s.
 

@@ -1,6 +1,6 @@
 # D13: a restarted node on saturated cores stayed unready
 
-**Found by** an independent check of the promises ([finding 13](independent-check.md)).
+**Found by** an independent check of the promises ([finding 13](../decisions/independent-check.md)).
 
 **How it showed.** The node's catch-up threads had 1.3 s of CPU time in 43 s, and its sources had no fault tolerance meanwhile.
 In one run each of `tools/repro/log/restart_on_saturated_cores.py`, release 0.3.0 was not ready after 90 s, and the fixed build was after 54 s.
@@ -10,7 +10,7 @@ In one run each of `tools/repro/log/restart_on_saturated_cores.py`, release 0.3.
 **Fix.** After 20 s of catching up, replay continues at the normal priority. The restore of a checkpoint keeps the low one, because its
 work is bounded.
 
-**Rejected.** Always using the normal priority brings back the lag during ordinary rejoins ([rejoin.md](rejoin.md)), whose catch-up took 8 s.
+**Rejected.** Always using the normal priority brings back the lag during ordinary rejoins ([rejoin.md](../decisions/rejoin.md)), whose catch-up took 8 s.
 
 **Test.** `CatchUpPriorityTest`.
 

@@ -38,4 +38,4 @@ mapped local file: they would be the only data read from a disk without a checks
 
 **Tests.** `MemoryAdmissionTest`, `HeapGuardTest`, `TableMetricsTest`, `FooterBudgetTest`, `MetadataBudgetTest`, `CachingQueryPlannerTest` and `ManyTablesMemoryTest`.
 
-**Cost.** Each batch takes a reservation on the log thread, and [some wait for a peer](../docs/internals/storage.md#limits). Beyond the footers' budget, a file's blocks in the buffer pool are lost with its footer, and the planner gets no column ranges from it.
+**Cost.** Each batch takes a reservation on the log thread, and [some wait for a peer](../../docs/internals/storage.md#limits). Beyond the footers' budget, a file's blocks in the buffer pool are lost with its footer, and the planner gets no column ranges from it.

@@ -1,6 +1,6 @@
 # A19: members did not compare their copies of a batch
 
-**Found by** reading [the design](sender-ordered-log.md), and reproduced by `tools/repro/log/members_store_different_batches.py`.
+**Found by** reading [the design](../decisions/sender-ordered-log.md), and reproduced by `tools/repro/log/members_store_different_batches.py`.
 
 **How it showed.** A proxy changed one letter in the batches on their way to node 2. All were acknowledged, and at one snapshot node 1
 answered `parcel-kxqz-1` and node 2 `parcel-kxqy-1`. TLS excludes such a change on the network, but not a faulty sender.

@@ -1,6 +1,6 @@
 # Measuring on shared virtual machines
 
-The results are in `journal/benchmark-runs.md` and `docs/benchmarks-cluster.md`. These are the wrong turns on the way.
+The results are in `journal/decisions/benchmark-runs.md` and `docs/benchmarks-cluster.md`. These are the wrong turns on the way.
 
 | Symptom | First guess | Finding |
 | --- | --- | --- |
@@ -69,7 +69,7 @@ DuckDB met 50 ms at no rate. A batch is eight statements and a commit, each of 1
 ### With a warm-up of 30 s
 
 One 8-core machine at b3dd131, with 2 million rows and 15 s per run. Steal was at most 2.7%. The published runs, in
-`journal/benchmark-runs.md`, have a warm-up of 90 s, because Livemirror's lag was still falling here: at 174,000 changes a
+`journal/decisions/benchmark-runs.md`, have a warm-up of 90 s, because Livemirror's lag was still falling here: at 174,000 changes a
 second, p99 was 547, 170, 138 and 52 ms in successive intervals from 10 to 45 s. They ran on another machine, on which
 the peers were also faster, so the warm-up's own effect was not isolated.
 

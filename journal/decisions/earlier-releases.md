@@ -1,7 +1,7 @@
 # Measurements of releases 0.1.0 and 0.2.0
 
 These figures were in the manual until 0.3.0, which changed the log, the reading of files, checkpoints and the operators. They were
-not measured again, so they describe the earlier code. `run` is the shell function in [the storage page](../docs/internals/storage.md#measurements).
+not measured again, so they describe the earlier code. `run` is the shell function in [the storage page](../../docs/internals/storage.md#measurements).
 
 ## Storage
 

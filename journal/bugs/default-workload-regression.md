@@ -56,7 +56,7 @@ commit, on a machine of its own.
 
 **The gap in lag is closed and that in latency is smaller, but CPU per change is still 11% higher.** It was 5% in the first row. The commits
 after that were not measured separately. In the second row, queries used 3.60 cores against 2.95, replay 4.37 against 3.86, and storage jobs
-1.24 against 0.73. The log's stalls came from [deleting its segments](paced-deletion.md#surplus-log-segments).
+1.24 against 0.73. The log's stalls came from [deleting its segments](../decisions/paced-deletion.md#surplus-log-segments).
 
 With 200 sources, 4530d612 failed with a lag of 34 / 106 ms on 20.3 of 24 cores. Four times as many batches took replay to 7.0 cores,
 and the log threads and the ingest threads to 2.1 each.
