@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves {@link HttpRoutes}, and refuses requests that a page of another site could make a browser send. */
+/** Serves a {@link RequestHandler}, and refuses requests that a page of another site could make a browser send. */
 public final class HttpListener implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpListener.class);
     private static final int MAX_BODY_BYTES = 1 << 20;
@@ -29,6 +29,8 @@ public final class HttpListener implements AutoCloseable {
     private static final int MAX_CONNECTION_COUNT = 256;
     /** The time in which a client must send its request, and the time in which it must read the response. */
     private static final int TRANSFER_TIMEOUT_SECONDS = 20;
+
+    private static final int CLOSE_TIMEOUT_SECONDS = 2;
 
     static {
         // The JDK's server has no other way to set these, and reads them once.
@@ -39,9 +41,10 @@ public final class HttpListener implements AutoCloseable {
     private final HttpServer server;
     private final String scheme;
     private final String advertisedHost;
-    private final HttpRoutes routes;
+    private final RequestHandler routes;
 
-    public HttpListener(InetSocketAddress address, @Nullable SSLContext tls, String advertisedHost, HttpRoutes routes)
+    public HttpListener(
+            InetSocketAddress address, @Nullable SSLContext tls, String advertisedHost, RequestHandler routes)
             throws IOException {
         this.advertisedHost = advertisedHost;
         this.routes = routes;
@@ -62,6 +65,11 @@ public final class HttpListener implements AutoCloseable {
     @Override
     public void close() {
         server.stop(0);
+    }
+
+    /** Frees the port, and lets the running requests finish. */
+    public void closeAfterResponses() {
+        server.stop(CLOSE_TIMEOUT_SECONDS);
     }
 
     private static HttpServer createHttpsServer(SSLContext tls) throws IOException {

@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** A complete response. */
-record HttpResponse(int status, String contentType, byte[] body) {
+public record HttpResponse(int status, String contentType, byte[] body) {
     static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();

@@ -31,7 +31,8 @@ public record HttpRoutes(
         BooleanSupplier readiness,
         Supplier<String> metrics,
         SqlService sql,
-        Administration administration) {
+        Administration administration)
+        implements RequestHandler {
     /** The console shows this many rows of a result. */
     private static final int MAX_ROW_COUNT = 1000;
 
@@ -39,15 +40,14 @@ public record HttpRoutes(
     private static final Map<String, String> CONSOLE_FILE_TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
 
-    HttpResponse respond(String method, String path, @Nullable String authorization, byte[] body, String clientAddress)
+    @Override
+    public HttpResponse respond(
+            String method, String path, @Nullable String authorization, byte[] body, String clientAddress)
             throws IOException {
-        if (path.equals("/health") || path.equals("/health/ready")) {
-            boolean isReady = readiness.getAsBoolean();
-            return HttpResponse.createJson(
-                    isReady || path.equals("/health") ? HTTP_OK : HTTP_UNAVAILABLE,
-                    Map.of("alive", true, "ready", isReady));
+        if (isHealthCheck(path)) {
+            return reportHealth(path, readiness.getAsBoolean());
         }
-        RoleDefinition role = authenticate(authorization, clientAddress);
+        RoleDefinition role = authenticate(authenticator, authorization, clientAddress);
         if (path.startsWith("/api/")) {
             return method.equals("POST")
                     ? callApi(role, path, parseBody(body))
@@ -62,6 +62,23 @@ public record HttpRoutes(
         return readConsoleFile(path.equals("/") ? "/index.html" : path);
     }
 
+    static boolean isHealthCheck(String path) {
+        return path.equals("/health") || path.equals("/health/ready");
+    }
+
+    static HttpResponse reportHealth(String path, boolean isReady) {
+        return HttpResponse.createJson(
+                isReady || path.equals("/health") ? HTTP_OK : HTTP_UNAVAILABLE,
+                Map.of("alive", true, "ready", isReady));
+    }
+
+    static void requireAdministrator(RoleDefinition role) {
+        if (!role.administrator()) {
+            throw new LivemirrorException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "role \"%s\" is not an administrator".formatted(role.name()));
+        }
+    }
+
     private HttpResponse callApi(RoleDefinition role, String path, JsonNode request) {
         if (path.equals("/api/query")) {
             Map<String, String> settings =
@@ -72,10 +89,7 @@ public record HttpRoutes(
         if (!path.startsWith(ADMINISTRATION_PREFIX)) {
             return HttpResponse.createError(HTTP_NOT_FOUND, "the path does not exist");
         }
-        if (!sql.confirmLogin(role).administrator()) {
-            throw new LivemirrorException(
-                    SqlState.INSUFFICIENT_PRIVILEGE, "role \"%s\" is not an administrator".formatted(role.name()));
-        }
+        requireAdministrator(sql.confirmLogin(role));
         try {
             return administration.respond(path.substring(ADMINISTRATION_PREFIX.length()), request);
         } catch (IOException e) {
@@ -91,7 +105,8 @@ public record HttpRoutes(
                 : HttpResponse.fromException(outcome.error(), fields);
     }
 
-    private RoleDefinition authenticate(@Nullable String authorization, String clientAddress) {
+    static RoleDefinition authenticate(
+            Authenticator authenticator, @Nullable String authorization, String clientAddress) {
         if (authorization == null) {
             return authenticator.authenticate(Catalog.DEFAULT_NAME, null, null);
         }
@@ -109,7 +124,7 @@ public record HttpRoutes(
         }
     }
 
-    private static JsonNode parseBody(byte[] body) throws IOException {
+    static JsonNode parseBody(byte[] body) throws IOException {
         try {
             return HttpResponse.JSON.readTree(body);
         } catch (JsonProcessingException e) {

@@ -8,6 +8,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.ScramExchange;
 import io.livemirror.definition.security.ScramVerifier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,11 +17,15 @@ import org.slf4j.LoggerFactory;
 public final class Authenticator {
     private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
 
-    private final CatalogService catalogs;
+    private final Supplier<Catalog> catalogs;
     private final boolean requiresPassword;
 
     /** Creates an authenticator that, unless {@code requiresPassword}, also admits roles that have no password. */
     public Authenticator(CatalogService catalogs, boolean requiresPassword) {
+        this(catalogs::getCatalog, requiresPassword);
+    }
+
+    public Authenticator(Supplier<Catalog> catalogs, boolean requiresPassword) {
         this.catalogs = catalogs;
         this.requiresPassword = requiresPassword;
     }
@@ -28,7 +33,7 @@ public final class Authenticator {
     /** Starts the login of a client that has no TLS, and so does not send its password. */
     public ScramExchange startExchange(String user, String clientFirstMessage) {
         return new ScramExchange(
-                ScramVerifier.forRole(catalogs.getCatalog(), user),
+                ScramVerifier.forRole(catalogs.get(), user),
                 null,
                 ScramExchange.listMechanisms(false).getFirst(),
                 clientFirstMessage);
@@ -53,7 +58,7 @@ public final class Authenticator {
     }
 
     private RoleDefinition admitRole(String user, @Nullable String client, Predicate<ScramVerifier> passwordCheck) {
-        Catalog catalog = catalogs.getCatalog();
+        Catalog catalog = catalogs.get();
         RoleDefinition role = catalog.findRole(user);
         boolean isAdmitted = (role != null && role.scramVerifier() == null && !requiresPassword)
                 || passwordCheck.test(ScramVerifier.forRole(catalog, user));
