@@ -42,8 +42,6 @@ public final class CatalogExchange implements MessageReceiver {
     private final Executor executor;
     private final Map<Integer, Long> acknowledgedVersions = new HashMap<>();
     private final Set<Integer> unreachableNodeIds = new HashSet<>();
-    /** By node id, this node's version when that one was last found stopped. It reads the object store when it starts. */
-    private final Map<Integer, Long> refusalVersions = new HashMap<>();
     /** By node id, when the unanswered request for its version was first sent, and when the last answered one was. */
     private final Map<Integer, Long> requestNanos = new HashMap<>();
 
@@ -90,11 +88,6 @@ public final class CatalogExchange implements MessageReceiver {
         notifyAll();
     }
 
-    @Override
-    public synchronized void onRefused(int nodeId) {
-        refusalVersions.put(nodeId, catalogs.getCatalog().version());
-    }
-
     /** Returns this node, and the peers that have synced {@code version} to their disks. */
     synchronized Set<Integer> listHolderIds(long version) {
         Set<Integer> nodeIds = new TreeSet<>(listPeerIds());
@@ -103,12 +96,11 @@ public final class CatalogExchange implements MessageReceiver {
         return nodeIds;
     }
 
-    /** Returns those of {@code candidateIds} that may run without {@code version}, which this node has. */
+    /** Returns the peers among {@code candidateIds} that have not acknowledged {@code version}, and so may run without it. */
     synchronized Set<Integer> listOutdatedNodeIds(Collection<Integer> candidateIds, long version) {
         Set<Integer> nodeIds = new TreeSet<>(candidateIds);
-        nodeIds.removeIf(nodeId -> nodeId == transport.getLocalNodeId()
-                || acknowledgedVersions.getOrDefault(nodeId, 0L) >= version
-                || refusalVersions.getOrDefault(nodeId, 0L) >= version);
+        nodeIds.removeIf(nodeId ->
+                nodeId == transport.getLocalNodeId() || acknowledgedVersions.getOrDefault(nodeId, 0L) >= version);
         return nodeIds;
     }
 

@@ -145,8 +145,8 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new LivemirrorException(
                         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                        ("the change is stored, but it is unknown whether it applies on nodes %s. They keep the old rights"
-                                        + " until they reach this node or the object store, or are stopped")
+                        ("the change is stored, but it is unknown whether it applies on nodes %s. If they are running, they keep"
+                                        + " the old rights until they reach this node or the object store. A stopped node applies it when it starts")
                                 .formatted(nodeIds));
             }
             exchange.requestVersions();

@@ -48,8 +48,7 @@ final class VoterHistory {
             nodeIds.addAll(listMajorityIds(new VoterSet(set.voterIds, Math.min(version, set.endVersion)), currentIds));
         }
         // Any two nodes that may still have an unknown set can be a majority of it.
-        Set<Integer> silentIds = exchange.listOutdatedNodeIds(voterIds, Math.min(version, gapEndVersion));
-        silentIds.removeAll(currentIds);
+        Set<Integer> silentIds = listOutdatedIds(new VoterSet(voterIds, Math.min(version, gapEndVersion)), currentIds);
         if (silentIds.size() > 1) {
             nodeIds.addAll(silentIds);
         }
@@ -57,11 +56,17 @@ final class VoterHistory {
     }
 
     private Set<Integer> listMajorityIds(VoterSet set, Set<Integer> currentIds) {
+        Set<Integer> nodeIds = listOutdatedIds(set, currentIds);
+        return Majorities.isMajority(nodeIds, set.voterIds) ? nodeIds : Set.of();
+    }
+
+    /** Omits the nodes that the operator has declared lost. */
+    private Set<Integer> listOutdatedIds(VoterSet set, Set<Integer> currentIds) {
         Set<Integer> nodeIds = exchange.listOutdatedNodeIds(set.voterIds, set.endVersion);
         nodeIds.removeIf(nodeId -> {
             NodeDisk disk = catalog.identity().disks().get(nodeId);
             return currentIds.contains(nodeId) || (disk != null && disk.id().equals(NodeDisk.LOST_ID));
         });
-        return Majorities.isMajority(nodeIds, set.voterIds) ? nodeIds : Set.of();
+        return nodeIds;
     }
 }

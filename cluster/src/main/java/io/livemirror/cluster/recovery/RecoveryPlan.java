@@ -234,17 +234,10 @@ record RecoveryPlan(
                 || (unknownCount > 0 && !hasWitness(longest));
     }
 
-    /** Returns whether the members that kept running show that the others have saved nothing beyond {@code longest}. */
+    /** Returns whether every majority includes a member that kept running, so that nothing is saved beyond {@code longest}. */
     private boolean hasWitness(MemberReport longest) {
-        List<MemberReport.RaftState> states = reports.stream()
-                .filter(this::hasFollowedGroup)
-                .map(report -> Objects.requireNonNull(report.raftState()))
-                .toList();
-        boolean isInEveryMajority = 2 * states.size() >= longest.voterIds().size();
-        return isInEveryMajority
-                || states.stream()
-                        .anyMatch(state ->
-                                !state.mayHaveBeenCutOff() && state.reportedCommitIndex() <= longest.lastIndex());
+        long witnessCount = reports.stream().filter(this::hasFollowedGroup).count();
+        return 2 * witnessCount >= longest.voterIds().size();
     }
 
     private boolean hasDivergentLogs() {

@@ -28,6 +28,7 @@ class CatalogConfirmationTest {
     private final InterceptedObjectStore thirdStore = new InterceptedObjectStore(objects);
     private final Map<Integer, MessageReceiver> receivers = new ConcurrentHashMap<>();
     private final List<CatalogPropagator> propagators = new ArrayList<>();
+    private final Set<Integer> reconnectedNodeIds = ConcurrentHashMap.newKeySet();
     private volatile boolean isThirdConnected = true;
     private CatalogService first;
 
@@ -65,7 +66,7 @@ class CatalogConfirmationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"connected", "stopped", "reading"})
+    @ValueSource(strings = {"connected", "lost", "reading"})
     void revocationFailsWhileAMajorityMayLackIt(String peerState) {
         CatalogPropagator third = propagators.getLast();
         isThirdConnected = false;
@@ -73,6 +74,7 @@ class CatalogConfirmationTest {
         first.update(
                 editor -> editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password")));
         third.confirmCatalog();
+        List.of(1, 2).forEach(receivers.get(3)::onRefused);
 
         assertThatThrownBy(() -> third.requireRevocations(baseVersion, Duration.ofMillis(50)))
                 .hasMessageContaining("unknown whether it applies on nodes [1, 2]");
@@ -80,7 +82,7 @@ class CatalogConfirmationTest {
 
         switch (peerState) {
             case "connected" -> isThirdConnected = true;
-            case "stopped" -> List.of(1, 2).forEach(receivers.get(3)::onRefused);
+            case "lost" -> declareNodeLost(2);
             default -> third.setStoreReaderProbe(Set::copyOf);
         }
         third.requireRevocations(baseVersion);
@@ -110,14 +112,12 @@ class CatalogConfirmationTest {
             editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password"));
         });
         third.confirmCatalog();
-        receivers.get(3).onRefused(4);
+        acknowledgeCatalog(4);
 
         assertThatThrownBy(() -> third.requireRevocations(baseVersion, Duration.ofMillis(50)))
                 .hasMessageContaining("nodes [1, 2]");
 
-        first.update(editor -> editor.updateIdentity(
-                identity -> identity.withDisk(2, new ClusterIdentity.NodeDisk(ClusterIdentity.NodeDisk.LOST_ID, 0))));
-        third.confirmCatalog();
+        declareNodeLost(2);
         third.requireRevocations(baseVersion);
     }
 
@@ -141,13 +141,25 @@ class CatalogConfirmationTest {
         });
         thirdStore.isAvailable = true;
         third.confirmCatalog();
-        receivers.get(3).onRefused(4);
+        acknowledgeCatalog(4);
 
         assertThatThrownBy(() -> third.requireRevocations(baseVersion, Duration.ofMillis(50)))
                 .hasMessageContaining("nodes [1, 2]");
 
-        receivers.get(3).onRefused(2);
+        acknowledgeCatalog(2);
         third.requireRevocations(baseVersion);
+    }
+
+    private void acknowledgeCatalog(int nodeId) {
+        reconnectedNodeIds.add(nodeId);
+        CatalogExchange.requestCatalog(
+                new DirectTransport(nodeId), 3, first.getCatalog().version());
+    }
+
+    private void declareNodeLost(int nodeId) {
+        first.update(editor -> editor.updateIdentity(identity ->
+                identity.withDisk(nodeId, new ClusterIdentity.NodeDisk(ClusterIdentity.NodeDisk.LOST_ID, 0))));
+        propagators.getLast().confirmCatalog();
     }
 
     private final class DirectTransport implements Transport {
@@ -164,7 +176,10 @@ class CatalogConfirmationTest {
 
         @Override
         public void send(int nodeId, Channel channel, ByteBuffer... parts) {
-            if (receivers.containsKey(nodeId) && (isThirdConnected || (nodeId != 3 && localNodeId != 3))) {
+            if (receivers.containsKey(nodeId)
+                    && (isThirdConnected
+                            || reconnectedNodeIds.contains(localNodeId)
+                            || (nodeId != 3 && localNodeId != 3))) {
                 ByteBuffer message = ByteBuffer.allocate(
                         Arrays.stream(parts).mapToInt(ByteBuffer::remaining).sum());
                 Arrays.stream(parts).forEach(part -> message.put(part.duplicate()));

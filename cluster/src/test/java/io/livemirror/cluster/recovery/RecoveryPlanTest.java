@@ -50,6 +50,17 @@ class RecoveryPlanTest {
         assertThat(json.valueToTree(report.withoutRaftState()).size()).isEqualTo(14);
     }
 
+    @Test
+    void raftStatePassesToAndFromRelease040() throws IOException {
+        ObjectMapper json = new ObjectMapper();
+        MemberReport.RaftState state = json.readValue("""
+                {"term":1,"confirmed":true,"leaderId":2,"mayHaveBeenCutOff":false,"reportedCommitIndex":9,"divergent":false}
+                """, MemberReport.RaftState.class);
+
+        assertThat(state).isEqualTo(new MemberReport.RaftState(1, true, 2, false));
+        assertThat(json.writeValueAsString(state)).contains("\"mayHaveBeenCutOff\":true");
+    }
+
     private static RecoveryPlan createPlan(int memberEpoch) {
         SourceDefinition source =
                 new SourceDefinition(3, "shard", false, false, new Placement(NODE_IDS, NODE_IDS, NODE_IDS, 1), null);
@@ -68,7 +79,7 @@ class RecoveryPlanTest {
                 false,
                 false,
                 false,
-                new MemberReport.RaftState(1, true, 0, true, 0, false));
+                new MemberReport.RaftState(1, true, 0, false));
         return new RecoveryPlan(source, List.of(report), Set.of(2), null, List.of());
     }
 }

@@ -104,7 +104,6 @@ final class Delegation {
     }
 
     void onNotice(int senderId, Message.Notice notice) {
-        long commonIndex = Long.MAX_VALUE;
         for (Peer peer : peers) {
             if (peer.nodeId == senderId) {
                 peer.durableIndex = notice.durableIndex();
@@ -114,10 +113,6 @@ final class Delegation {
                 peer.contactNanos = node.getNowNanos();
                 peer.responsive = true;
             }
-            commonIndex = Math.min(commonIndex, peer.hasFlag(MemberFlags.CONFIRMED) ? peer.durableIndex : 0);
-        }
-        if (peers.size() > 1) {
-            group.getQuorumContact().recordCommitIndex(commonIndex);
         }
     }
 

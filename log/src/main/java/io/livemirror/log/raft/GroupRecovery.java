@@ -28,16 +28,6 @@ public final class GroupRecovery {
         return (int) (term >>> EPOCH_SHIFT);
     }
 
-    /** Returns whether the other voters may have gone on after this member's last contact with them. */
-    public boolean mayHaveBeenCutOff() {
-        return !group.getQuorumContact().hasSeenVoterEnd();
-    }
-
-    /** Returns the highest index that other members have reported as committed. This log may end before it. */
-    public long getReportedCommitIndex() {
-        return group.getQuorumContact().getReportedCommitIndex();
-    }
-
     /** Returns whether a voter has had different entries since this member last knew a leader. */
     public boolean hasFoundDivergence() {
         return elections.hasFoundDivergence();

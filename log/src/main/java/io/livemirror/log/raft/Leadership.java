@@ -165,9 +165,6 @@ final class Leadership {
         follower.responsive = true;
         follower.flags = result.flags();
         follower.abstentionIndex = result.accepted() ? result.indexTerm() : 0;
-        if (follower.hasFlag(MemberFlags.CONFIRMED)) {
-            group.getQuorumContact().recordMessage(follower.contactNanos);
-        }
         if (result.accepted()) {
             // In a delegated log, a follower can be ahead.
             long index = Math.min(result.index(), log.getLastIndex());

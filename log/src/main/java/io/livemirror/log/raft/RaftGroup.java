@@ -31,7 +31,6 @@ public final class RaftGroup {
     private final WriterContact writerContact;
     private final SendWindows sendWindows;
     private final List<Runnable> deferredSends = new ArrayList<>();
-    private QuorumContact quorumContact = new QuorumContact();
     private TargetMembership target;
     private Runnable listener = () -> {};
     private BooleanSupplier electionGuard = () -> true;
@@ -454,16 +453,6 @@ public final class RaftGroup {
         }
     }
 
-    void onRefused(int nodeId) {
-        if (log.getVoterIds().contains(nodeId)) {
-            quorumContact.recordRefusal(node.getNowNanos());
-        }
-    }
-
-    QuorumContact getQuorumContact() {
-        return quorumContact;
-    }
-
     /** Runs once per heartbeat interval. */
     void tick() {
         markChanged();
@@ -717,8 +706,6 @@ public final class RaftGroup {
         }
         leaderKnown = true;
         elections.onLeaderContact();
-        quorumContact.recordMessage(node.getNowNanos());
-        quorumContact.recordCommitIndex(append.commitIndex());
         if (!followerRole.onAppend(append)) {
             return;
         }
@@ -757,7 +744,6 @@ public final class RaftGroup {
         followerRole = null;
         revokeConfirmation();
         commitIndex = 0;
-        quorumContact = new QuorumContact();
         joined = false;
         caughtUp = false;
         elections.discardBallot();

@@ -381,10 +381,7 @@ public final class ReplicatedLog implements Closeable {
 
         @Override
         public void onRefused(int peerId) {
-            environment.logExecutor().execute(() -> {
-                refusingPeerIds.add(peerId);
-                groups.values().forEach(group -> group.onRefused(peerId));
-            });
+            environment.logExecutor().execute(() -> refusingPeerIds.add(peerId));
         }
 
         @Override

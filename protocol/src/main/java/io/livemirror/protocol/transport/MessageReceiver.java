@@ -10,6 +10,9 @@ public interface MessageReceiver {
     /** Reports that a connection to or from {@code nodeId} closed or was refused, as when its process is killed. */
     default void onDisconnected(int nodeId) {}
 
-    /** Reports, before {@link #onDisconnected}, that no process listens at the address of {@code nodeId}. */
+    /**
+     * Reports, before {@link #onDisconnected}, that a connection to {@code nodeId} was refused. A firewall refuses too, so the
+     * node may still be running.
+     */
     default void onRefused(int nodeId) {}
 }

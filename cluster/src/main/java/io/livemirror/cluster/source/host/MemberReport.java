@@ -1,7 +1,9 @@
 package io.livemirror.cluster.source.host;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import java.util.Comparator;
@@ -38,17 +40,18 @@ public record MemberReport(
      *
      * @param confirmed is false from a restart until a leader has found the member up to date
      * @param leaderId the leader that has been heard within the election timeout, or 0
-     * @param mayHaveBeenCutOff is false if the member followed the group until the process of another voter ended
-     * @param reportedCommitIndex the highest index that it has heard to be committed
      * @param divergent whether it has found different bytes for a batch on another member
      */
-    public record RaftState(
-            long term,
-            boolean confirmed,
-            int leaderId,
-            boolean mayHaveBeenCutOff,
-            long reportedCommitIndex,
-            boolean divergent) {}
+    @JsonIgnoreProperties(
+            value = {"mayHaveBeenCutOff", "reportedCommitIndex"},
+            allowGetters = true)
+    public record RaftState(long term, boolean confirmed, int leaderId, boolean divergent) {
+        /** Unless this field is true, release 0.4.0 concludes that the other voters have saved nothing more. */
+        @JsonProperty
+        boolean mayHaveBeenCutOff() {
+            return true;
+        }
+    }
 
     /** The last of several logs has every saved transaction that any of them has. */
     public static final Comparator<MemberReport> LOG_ORDER = Comparator.comparingLong(MemberReport::lastTerm)

@@ -83,8 +83,6 @@ final class ReplicaRecovery {
                         group.getTerm(),
                         group.isConfirmed(),
                         group.getLeaderId(),
-                        group.getRecovery().mayHaveBeenCutOff(),
-                        group.getRecovery().getReportedCommitIndex(),
                         group.getRecovery().hasFoundDivergence()));
     }
 

@@ -379,7 +379,6 @@ public final class ClusterPins implements MessageReceiver {
     @Override
     public synchronized void onRefused(int peerId) {
         monitor.recordRefusal(peerId);
-        silentPeers.recordRefusal(peerId, clock.getMicros());
         applyLeases();
     }
 

@@ -26,10 +26,9 @@ final class SilentPeerLeases {
 
     private final List<Reservation> reservations = new ArrayList<>();
 
-    /** The peers that have reported since their port last refused a connection, with the time of the last report. */
+    /** By peer id, the time of the last report. A peer that refuses connections counts as silent, since a firewall does too. */
     private final Map<Integer, Long> reportMicros = new HashMap<>();
 
-    private final Map<Integer, Long> refusalMicros = new HashMap<>();
     private long nextLeaseId;
 
     private static final class Reservation {
@@ -54,12 +53,6 @@ final class SilentPeerLeases {
         nextLeaseId = firstLeaseId;
     }
 
-    /** The peer's process has ended, and so have its leases. */
-    void recordRefusal(int peerId, long nowMicros) {
-        refusalMicros.put(peerId, nowMicros);
-        reportMicros.remove(peerId);
-    }
-
     /** Runs one round, given the times of the reports since the last. Returns whether it has changed {@code ownLeases}. */
     boolean updateLeases(
             Map<Integer, Long> newReportMicros,
@@ -70,9 +63,6 @@ final class SilentPeerLeases {
         reportMicros.putAll(newReportMicros);
         reportMicros.keySet().retainAll(memberIds);
         reportMicros.values().removeIf(micros -> nowMicros - micros > MAX_SILENCE_MICROS);
-        // The last reports of an ended process can be relayed after its refusal.
-        reportMicros.keySet().removeAll(refusalMicros.keySet());
-        refusalMicros.values().removeIf(micros -> nowMicros - micros > SILENCE_MICROS);
         Set<Integer> silentIds = new HashSet<>();
         reportMicros.forEach((peerId, micros) -> {
             if (nowMicros - micros > SILENCE_MICROS) {

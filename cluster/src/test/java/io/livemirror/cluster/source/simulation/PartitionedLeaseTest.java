@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A lease that begins where only its gateway and one replica can learn of it. */
 class PartitionedLeaseTest {
@@ -26,6 +26,7 @@ class PartitionedLeaseTest {
     private int sourceId;
     private long sequence;
     private long timestampMicros;
+    private boolean rejectsConnections;
 
     @AfterEach
     void closeCluster() {
@@ -33,8 +34,9 @@ class PartitionedLeaseTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void otherSideKeepsTheSnapshot(long seed) {
+    @CsvSource({"1, false", "2, false", "3, false", "1, true"})
+    void otherSideKeepsTheSnapshot(long seed, boolean rejectsConnections) {
+        this.rejectsConnections = rejectsConnections;
         startCluster(seed);
         long leasedSequence = sequence;
         SnapshotLease lease = SnapshotLease.create(
@@ -76,13 +78,16 @@ class PartitionedLeaseTest {
     }
 
     @Test
-    void killedNodeRetainsNothing() {
+    void killedNodeRetainsOnlyACheckpointAndForTwoMinutes() {
         startCluster(1);
         cluster.getNode(GATEWAY_ID).kill();
         long killMicros = timestampMicros;
         sendTransactions(10);
-        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isEmpty();
+        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isNotEmpty();
+        sendTransactions(90);
         assertThat(getHorizonMicros()).isGreaterThan(killMicros);
+        sendTransactions(510);
+        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isEmpty();
     }
 
     @Test
@@ -109,7 +114,13 @@ class PartitionedLeaseTest {
     private void isolateNodes(List<Integer> nodeIds) {
         cluster.nodes.stream()
                 .filter(node -> !nodeIds.contains(node.id))
-                .forEach(node -> nodeIds.forEach(id -> cluster.network.partition(id, node.id)));
+                .forEach(node -> nodeIds.forEach(id -> {
+                    if (rejectsConnections && node.process != null) {
+                        cluster.network.rejectConnections(id, node.id);
+                    } else {
+                        cluster.network.partition(id, node.id);
+                    }
+                }));
     }
 
     private void sendTransactions(int count) {

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,8 +39,8 @@ class RecoveryEvidenceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void firewallThatRejectsConnectionsDoesNotProveThatTheOthersHaveStopped(int cutOffId) {
+    @CsvSource({"1, true", "3, true", "1, false", "3, false"})
+    void firewallThatRejectsConnectionsDoesNotProveThatTheOthersHaveStopped(int cutOffId, boolean recordsCommits) {
         startSource(4);
         SimulatedNode absent = cluster.getNode(4 - cutOffId);
         SimulatedNode restarted = cluster.getNode(2);
@@ -52,7 +53,10 @@ class RecoveryEvidenceTest {
             SimulatedProcess process = node.process;
             CommitRecorder recorder = new CommitRecorder(
                     cluster.objectStore.reliableStore, node.id, process.sourceNode::listPartialCommits);
-            scheduler.repeat(CommitRecorder.POLL_INTERVAL.toNanos(), () -> process.runTask(recorder::recordCommits));
+            if (recordsCommits) {
+                scheduler.repeat(
+                        CommitRecorder.POLL_INTERVAL.toNanos(), () -> process.runTask(recorder::recordCommits));
+            }
             cluster.network.rejectConnections(cutOffId, node.id);
         }
         scheduler.runFor(100 * Scheduler.MILLISECOND);
@@ -168,7 +172,13 @@ class RecoveryEvidenceTest {
         damagePositions(isMissing);
         cluster.getNode(2).start();
 
-        assertThat(operator.recoverSources()).singleElement().asString().contains("from the log of node");
+        assertThatThrownBy(() -> operator.runCommand(RecoveryRequest.ALL_SOURCES))
+                .hasMessageEndingWith("--lost-nodes 3");
+        assertThat(operator.runCommand(new RecoveryRequest(List.of(), List.of(3), false, false)))
+                .singleElement()
+                .asString()
+                .contains("from the log of node");
+        scheduler.runFor(Scheduler.SECOND);
         assertThat(sender.isSaving()).isTrue();
     }
 
