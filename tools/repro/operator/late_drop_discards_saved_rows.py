@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node that alone has dropped a table starts late after a put-back, and its merge discards the rows that were saved since (P1).
+"""A node that alone has dropped a table starts late after a put-back, and its DROP discards the rows that were saved since (P1).
 
 --control lets that node create a role instead.
 """
@@ -7,10 +7,10 @@
 import shutil
 import signal
 
-from procedures import IS_CONTROL, put_back_copy
+from procedures import IS_CONTROL, adopt_store, put_back_copy
 
-from cluster import run_main, wait_until
-from fault_cluster import create_fault_cluster, log_event
+from cluster import run_main
+from fault_cluster import create_fault_cluster
 
 
 def main() -> tuple[bool, str]:
@@ -30,12 +30,8 @@ def main() -> tuple[bool, str]:
         source.restart_sender(1)
         source.insert_rows(1000, 1000)
         cluster.start_nodes(3)
-        wait_until(lambda: cluster.processes[3].poll() is not None or cluster.is_ready(3), "node 3 is ready or exits", 90)
-        if cluster.processes[3].poll() is not None:
-            log_event((cluster.directory / "node-3.log").read_text().splitlines()[-1])
-            cluster.wipe_nodes(3)
-            cluster.start_nodes(3)
-            cluster.wait_until_ready(3)
+        adopt_store(cluster, 3, 'role "late" is only on this node' if IS_CONTROL else '"item" is only in object_store')
+        cluster.wait_until_ready(3)
         source.start_stream(2, 0.1)
         cluster.require_exact_result(1, 2, 3)
         return True, "all nodes have the rows that were saved after the put-back"

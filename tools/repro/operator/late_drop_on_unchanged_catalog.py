@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A late node's DROP TABLE discards the rows that were saved after a put-back, if the others have written no catalog version since (P1).
 
-The copy is put back in place, so nodes 1 to 3 start as usual. Node 4 then stores its newer catalog as a repair, without the checks of a merge.
+The copy is put back in place, so nodes 1 to 3 start as usual. Node 4 then stores its newer catalog as a repair.
 --control lets that node create a role instead.
 """
 
@@ -9,7 +9,7 @@ import shutil
 import signal
 import sys
 
-from procedures import IS_CONTROL, put_back_copy
+from procedures import IS_CONTROL, adopt_store, put_back_copy, require_waiting_node
 
 from cluster import run_main, wait_until
 from fault_cluster import FaultCluster, create_fault_cluster, log_event
@@ -41,11 +41,15 @@ def main() -> tuple[bool, str]:
         source.restart_sender(1)
         source.insert_rows(1000, 1000)
         start_gateway(cluster)
-        wait_until(lambda: cluster.processes[4].poll() is not None or cluster.is_ready(4), "node 4 is ready or exits", 90)
-        if cluster.processes[4].poll() is not None:
-            log_event((cluster.directory / "node-4.log").read_text().splitlines()[-1])
+        if IS_CONTROL:
+            cluster.wait_until_ready(4)
+        else:
+            require_waiting_node(cluster, 4, '"item" is only in object_store')
         source.start_stream(2, 0.1)
         cluster.require_exact_result(1, 2, 3, timeout=15)
+        if not IS_CONTROL:
+            adopt_store(cluster, 4, '"item" is only in object_store', history="node")
+            wait_until(lambda: not cluster.execute_sql(1, "SELECT 1 FROM pg_tables WHERE tablename = 'item'").rows, "the selected DROP applies")
         return True, "nodes 1 to 3 have the rows that were saved after the put-back"
 
 

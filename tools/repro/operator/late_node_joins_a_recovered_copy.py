@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A node that alone has created a table starts after the documented steps for putting back a copy of the store, and more DDL.
 
-It must join, and its table must accept rows. --in-place keeps the store's inodes, as a file system's rollback does.
---conflict creates a table on the copy too, and follows the refusal's remedy. --control starts all nodes at once.
+It must join after `admin adopt-store`, and its repeated table must accept rows. --in-place keeps the store's inodes, as a file system's rollback does.
+--conflict creates a table on the copy too. --control starts all nodes at once.
 """
 
 import shutil
@@ -10,10 +10,10 @@ import signal
 import sys
 import time
 
-from procedures import IS_CONTROL, put_back_copy
+from procedures import IS_CONTROL, adopt_store, put_back_copy
 
 from cluster import encode_heartbeat, encode_transaction, get_micros, require, run_main, wait_until
-from fault_cluster import create_fault_cluster, create_insert, log_event
+from fault_cluster import create_fault_cluster, create_insert
 
 LATE_DDL = ("CREATE TABLE late (id int PRIMARY KEY); CREATE VIEW late_view AS SELECT id FROM late; "
             "CREATE ROLE reader; GRANT SELECT ON late_view TO reader")
@@ -49,14 +49,12 @@ def main() -> tuple[bool, str]:
         if not IS_CONTROL:
             if "--conflict" in sys.argv:
                 cluster.execute_sql(1, "CREATE TABLE late (name text PRIMARY KEY)")
-                cluster.start_nodes(3)
-                cluster.processes[3].wait(30)
-                refusal = (cluster.directory / "node-3.log").read_text().splitlines()[-1]
-                log_event(refusal)
-                require('"late_view"' in refusal, f"the refusal does not name the node's definitions: {refusal}")
-                cluster.execute_sql(1, "DROP TABLE late", LATE_DDL)
-                cluster.wipe_nodes(3)
             cluster.start_nodes(3)
+            adopt_store(cluster, 3, '"late_view" is only on this node')
+            cluster.execute_sql(1, "DROP TABLE IF EXISTS late", LATE_DDL)
+            for source in sources:
+                source.restart_sender(1)
+                source.start_stream(2, 0.1)
         wait_until(lambda: cluster.processes[3].poll() is not None or cluster.is_ready(3), "node 3 is ready or exits", 90)
         require(cluster.processes[3].poll() is None, (cluster.directory / "node-3.log").read_text().splitlines()[-1])
         require(cluster.run_admin(1, "recover"), "the second admin recover failed")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After a copy of the object store is put back, every node must start, whatever the order in which they stopped and start.
 
-Node 3 stops last, after one more DDL statement, and starts after nodes 1 and 2 accept SQL.
+Node 3 stops last, after one more DDL statement, and starts after nodes 1 and 2 accept SQL. It then needs `admin adopt-store`.
 --control starts all at once. --ddl-on-copy runs a statement on the copy before node 3 starts. --in-place keeps the store's inode.
 """
 
@@ -9,7 +9,7 @@ import shutil
 import signal
 import sys
 
-from procedures import IS_CONTROL, put_back_copy
+from procedures import IS_CONTROL, adopt_store, put_back_copy
 
 from cluster import run_main
 from fault_cluster import create_fault_cluster, poll_until
@@ -32,6 +32,8 @@ def main() -> tuple[bool, str]:
             if "--ddl-on-copy" in sys.argv:
                 cluster.execute_sql(1, "CREATE ROLE other")
         cluster.start_nodes(3)
+        if not IS_CONTROL:
+            adopt_store(cluster, 3, 'role "later" is only on this node')
         has_passed = poll_until(lambda: cluster.execute_sql(3, "SELECT 1"), 30)
         return has_passed, f"status={cluster.processes[3].poll()} {(cluster.directory / 'node-3.log').read_text().splitlines()[-1]}"
 

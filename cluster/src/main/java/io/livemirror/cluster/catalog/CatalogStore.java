@@ -111,8 +111,14 @@ public final class CatalogStore {
 
     /** Returns null if the newest version is missing or unreadable. It repairs nothing. */
     public @Nullable Catalog findNewestCatalog() throws IOException {
-        long version = findNewestVersion();
-        return version == 0 ? null : findCatalog(version);
+        while (true) {
+            long version = findNewestVersion();
+            Catalog catalog = version == 0 ? null : findCatalog(version);
+            // Another node can have replaced that version by a tombstone since it was listed.
+            if (catalog != null || findNewestVersion() == version) {
+                return catalog;
+            }
+        }
     }
 
     /** Returns the newest catalog if it is newer than {@code version}. */
@@ -202,8 +208,8 @@ public final class CatalogStore {
         objectStore.put(formatKey(version), TOMBSTONE);
     }
 
-    /** Throws {@link SqlState#CONFIG_FILE_ERROR} unless one of the two catalogs was derived from the other. */
-    public static void checkSameHistory(Catalog known, Catalog stored) {
+    /** Returns whether one of the two catalogs was derived from the other. */
+    static boolean hasSameHistory(Catalog known, Catalog stored) {
         Catalog older = known.version() <= stored.version() ? known : stored;
         Catalog newer = known.version() <= stored.version() ? stored : known;
         String ancestorId = newer.identity().findVersionId(newer.version() - older.version());
@@ -211,17 +217,20 @@ public final class CatalogStore {
         boolean isSameCluster = older.identity().findVersionId(0) == null
                 ? older.clusterId().equals(newer.clusterId())
                 : older.identity().incarnationId().equals(newer.identity().incarnationId());
-        boolean isDerived = ancestorId != null
+        return ancestorId != null
                 ? ancestorId.equals(older.identity().findVersionId(0))
                 : isSameCluster && older.nextId() <= newer.nextId();
-        if (!isDerived) {
+    }
+
+    /** Throws {@link SqlState#CONFIG_FILE_ERROR} unless one of the two catalogs was derived from the other. */
+    public static void checkSameHistory(Catalog known, Catalog stored) {
+        if (!hasSameHistory(known, stored)) {
             throw new LivemirrorException(
                     SqlState.CONFIG_FILE_ERROR,
                     ("data_directory has catalog version %d of cluster %s, and object_store has version %d of cluster %s,"
-                                    + " which has another history. Correct object_store. If it is a copy that was put back, repeat"
-                                    + " this node's last DDL on the running nodes, empty data_directory and run `livemirror admin recover`."
-                                    + " Emptying data_directory loses its logs. If only nodes with an empty data_directory have started"
-                                    + " on the copy, instead stop and empty those, put the copy back again, and start this node first")
+                                    + " which has another history. Correct object_store. If it is a copy that was put back, and"
+                                    + " only nodes with an empty data_directory have started on it, stop and empty those, put the copy back"
+                                    + " again, and start this node first")
                             .formatted(
                                     known.version(),
                                     known.identity().incarnationId(),

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  * @param disks the data directory of each node that has ever started, by node id
  * @param versionIds the random ids of the latest catalog versions, newest first, as hexadecimal digits
  * @param restorePending whether the sources of a restored backup have yet to be placed and started
+ * @param senderFenceId changes when this incarnation may have lost catalog versions that a sender knows. It is null below
+ *     feature level 3.
  */
 public record ClusterIdentity(
         String incarnationId,
         List<String> storeLocations,
         SortedMap<Integer, NodeDisk> disks,
         String versionIds,
-        boolean restorePending) {
+        boolean restorePending,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String senderFenceId) {
     /** A data directory. It has lost what its node had logged for the sources below {@code firstSourceId}. */
     public record NodeDisk(String id, int firstSourceId) {
         /** The id of a disk that the operator has declared lost. */
@@ -41,29 +45,48 @@ public record ClusterIdentity(
     }
 
     public static ClusterIdentity createInitial(String incarnationId) {
-        return new ClusterIdentity(incarnationId, List.of(), new TreeMap<>(), "", false);
+        return new ClusterIdentity(incarnationId, List.of(), new TreeMap<>(), "", false, null);
     }
 
     /** Returns the identity of a cluster that starts on a copy of this one's object store. */
     public ClusterIdentity withNewIncarnation() {
-        return new ClusterIdentity(UUID.randomUUID().toString(), List.of(), disks, versionIds, restorePending);
+        return new ClusterIdentity(
+                UUID.randomUUID().toString(), List.of(), disks, versionIds, restorePending, senderFenceId);
     }
 
     public ClusterIdentity withStoreLocation(String location) {
         List<String> locations = Stream.concat(storeLocations.stream(), Stream.of(location))
                 .distinct()
                 .toList();
-        return new ClusterIdentity(incarnationId, locations, disks, versionIds, restorePending);
+        return new ClusterIdentity(incarnationId, locations, disks, versionIds, restorePending, senderFenceId);
     }
 
     public ClusterIdentity withDisk(int nodeId, NodeDisk disk) {
         SortedMap<Integer, NodeDisk> newDisks = new TreeMap<>(disks);
         newDisks.put(nodeId, disk);
-        return new ClusterIdentity(incarnationId, storeLocations, newDisks, versionIds, restorePending);
+        return new ClusterIdentity(incarnationId, storeLocations, newDisks, versionIds, restorePending, senderFenceId);
     }
 
     public ClusterIdentity withRestorePending(boolean isPending) {
-        return new ClusterIdentity(incarnationId, storeLocations, disks, versionIds, isPending);
+        return new ClusterIdentity(incarnationId, storeLocations, disks, versionIds, isPending, senderFenceId);
+    }
+
+    public ClusterIdentity withSenderFenceId(String fenceId) {
+        return new ClusterIdentity(incarnationId, storeLocations, disks, versionIds, restorePending, fenceId);
+    }
+
+    /** Returns the id by which a sender recognizes the history that has defined its table ids. */
+    public String formatHistoryId() {
+        return senderFenceId == null ? incarnationId : incarnationId + "/" + senderFenceId;
+    }
+
+    /** Returns whether this catalog is {@code versionCount} versions before the one that has {@code laterVersionIds}. */
+    public boolean isAncestorOf(String laterVersionIds, long versionCount) {
+        String versionId = findVersionId(0);
+        return versionId != null
+                && versionCount >= 0
+                && versionCount < MAX_VERSION_ID_COUNT
+                && laterVersionIds.startsWith(versionId, (int) versionCount * VERSION_ID_LENGTH);
     }
 
     /** Returns whether the data directory of {@code nodeId} was replaced after {@code sourceId} was created. */
@@ -79,7 +102,8 @@ public record ClusterIdentity(
                 storeLocations,
                 disks,
                 ids.substring(0, Math.min(ids.length(), MAX_VERSION_ID_COUNT * VERSION_ID_LENGTH)),
-                restorePending);
+                restorePending,
+                senderFenceId);
     }
 
     /** Returns the id of the catalog {@code versionCount} versions before this one, or null if it is not recorded. */

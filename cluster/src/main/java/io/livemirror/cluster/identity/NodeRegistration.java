@@ -6,7 +6,6 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.ClusterIdentity;
 import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
-import io.livemirror.cluster.catalog.ForkRecords;
 import io.livemirror.cluster.catalog.Majorities;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.core.error.LivemirrorException;
@@ -14,7 +13,6 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -23,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -92,17 +89,19 @@ public final class NodeRegistration implements AutoCloseable {
         incarnationId = catalogs.getCatalog().identity().incarnationId();
     }
 
-    /** Loads the catalog. If only another node can repair it, asks the running nodes to, and waits for that. */
+    /**
+     * Loads the catalog, once {@link StoreAdoption} has no reason to wait. If only another node can repair it, asks the
+     * running nodes to, and waits for that.
+     */
     public static CatalogService openCatalog(
             ObjectStore objectStore, Path localFile, int nodeId, StoreLocation location) throws IOException {
         Catalog known = CatalogService.readLocalCopy(localFile);
         Catalog stored = new CatalogStore(objectStore).findNewestCatalog();
         if (known != null && stored != null) {
-            checkIncarnation(known, stored, nodeId, location);
+            StoreProbe probe = new StoreProbe(objectStore);
+            StoreAdoption.checkIncarnation(known, stored, nodeId, probe, location);
             if (stored.version() < known.version()) {
                 CatalogStore.checkSameHistory(known, stored);
-                StoreProbe probe = new StoreProbe(objectStore);
-                LateArrival.checkDrops(known, localFile, stored, probe);
                 probe.writeRollback();
             }
         }
@@ -116,29 +115,6 @@ public final class NodeRegistration implements AutoCloseable {
             }
             new StoreProbe(objectStore).writeRequest();
             LockSupport.parkNanos(StoreProbe.POLL_INTERVAL.toNanos());
-        }
-    }
-
-    /** A copy's catalog descends from the original's, but neither cluster's node may replace the other's with it. */
-    private static void checkIncarnation(Catalog known, Catalog stored, int nodeId, StoreLocation location)
-            throws IOException {
-        String knownId = known.identity().incarnationId();
-        String storedId = stored.identity().incarnationId();
-        if (knownId.equals(storedId)) {
-            return;
-        }
-        CatalogStore.checkSameHistory(known, stored);
-        boolean isForeign = known.version() > stored.version()
-                ? stored.identity().storeLocations().contains(location.readName())
-                : !Objects.equals(
-                                known.identity().disks().get(nodeId),
-                                stored.identity().disks().get(nodeId))
-                        && known.identity().disks().containsKey(nodeId);
-        if (isForeign) {
-            throw new LivemirrorException(
-                    SqlState.CONFIG_FILE_ERROR,
-                    "data_directory belongs to cluster %s and object_store to cluster %s, and one is a copy of the other; correct object_store"
-                            .formatted(knownId, storedId));
         }
     }
 
@@ -167,7 +143,7 @@ public final class NodeRegistration implements AutoCloseable {
         if (wasDrained) {
             probe.deleteDrain(nodeId);
         }
-        probe.writeStart(nodeId, catalogs.getCatalog().version());
+        probe.deleteHeldCatalog(nodeId);
         if (hasLoopbackAddress) {
             probe.writeProcess(nodeId, NetworkStack.readLocal());
         }
@@ -207,9 +183,8 @@ public final class NodeRegistration implements AutoCloseable {
             // A copy that was put back in place keeps its name and its incarnation.
             if (!rollbackId.isEmpty()) {
                 probe.writeArrival(nodeId, arrival);
-                if (waitForOtherNodes(catalog, arrival)) {
-                    recordFork(catalogs.refresh(), arrival);
-                }
+                var _ = waitForOtherNodes(catalog, arrival);
+                fenceSenders(arrival);
             }
             catalogs.refresh();
             return;
@@ -236,7 +211,6 @@ public final class NodeRegistration implements AutoCloseable {
                     && current.identity()
                             .storeLocations()
                             .equals(catalog.identity().storeLocations())) {
-                recordFork(current, arrival);
                 editor.updateIdentity(ClusterIdentity::withNewIncarnation);
                 // Their addresses are those of the original's nodes, to which no sender may be redirected.
                 current.nodes().keySet().forEach(editor::removeNode);
@@ -245,23 +219,31 @@ public final class NodeRegistration implements AutoCloseable {
     }
 
     /**
-     * Keeps {@code catalog} as the base of a {@link LateArrival}. That can give a table another id, which is safe only if
-     * the nodes that may know of it are too few to have saved rows.
+     * A sender can know table ids that only absent nodes have, and that this history assigns again. The wait for those nodes
+     * lets one that is starting store its catalog first. If they run as a majority, the senders are already theirs.
      */
-    private void recordFork(Catalog catalog, StoreProbe.Arrival arrival) {
-        try {
-            Set<Integer> absentNodeIds = listAbsentNodeIds(catalog, arrival, true);
-            if (!absentNodeIds.isEmpty() && !Majorities.formsMajority(absentNodeIds, catalog)) {
-                new ForkRecords(probe.objectStore()).writeRecord(catalog, catalog);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private void fenceSenders(StoreProbe.Arrival arrival) throws IOException {
+        Catalog catalog = catalogs.refresh();
+        if (!catalog.features().hasLevel3()
+                || rollbackId.equals(catalog.identity().senderFenceId())) {
+            return;
+        }
+        Set<Integer> runningNodeIds =
+                probe.listRunningNodeIds(listAbsentNodeIds(catalog, arrival, false), probeTimeout);
+        if (!Majorities.formsMajority(runningNodeIds, catalog)) {
+            catalogs.update(editor -> editor.updateIdentity(current -> current.withSenderFenceId(rollbackId)));
         }
     }
 
     /** Returns whether any node has started on this copy with its registered disk, which no node of a drill does. */
     private boolean isPutBack(StoreProbe.Arrival arrival) throws IOException {
         Catalog catalog = catalogs.refresh();
+        for (int peerId : catalog.nodes().keySet()) {
+            StoreProbe.HeldCatalog held = probe.findHeldCatalog(peerId);
+            if (held != null && held.storeName().equals(storeName)) {
+                return true;
+            }
+        }
         return arrival.hasRegisteredDisk()
                 || !listAbsentNodeIds(catalog, arrival, true)
                         .equals(catalog.nodes().keySet());

@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -30,7 +28,7 @@ record StoreProbe(ObjectStore objectStore) {
     private static final String KEY_PREFIX = "probes/";
     private static final String REQUEST_KEY = KEY_PREFIX + "request";
     private static final String ROLLBACK_KEY = KEY_PREFIX + "rollback";
-    static final String START_KEY_PREFIX = KEY_PREFIX + "start-";
+    private static final String HELD_CATALOG_KEY_PREFIX = KEY_PREFIX + "catalog-";
     private static final String VERSION_PREFIX = "format_version=";
     private static final String HEADER = VERSION_PREFIX + "2\n";
 
@@ -41,6 +39,9 @@ record StoreProbe(ObjectStore objectStore) {
      * @param hasRegisteredDisk whether the node still had its catalog and its logs
      */
     record Arrival(String copyId, String rollbackId, boolean hasRegisteredDisk) {}
+
+    /** The catalog on the disk of a node that has started on the store {@code storeName}, and has not run since. */
+    record HeldCatalog(long version, String versionIds, String storeName) {}
 
     void writeRequest() throws IOException {
         writeRandomValue(REQUEST_KEY);
@@ -114,30 +115,23 @@ record StoreProbe(ObjectStore objectStore) {
         return fields.length == 3 ? new Arrival(fields[2], fields[0], Boolean.parseBoolean(fields[1])) : null;
     }
 
-    boolean hasArrived(int nodeId, String copyId) throws IOException {
-        Arrival arrival = findArrival(nodeId);
-        return arrival != null && arrival.copyId.equals(copyId);
+    void writeHeldCatalog(int nodeId, HeldCatalog held) throws IOException {
+        objectStore.put(
+                HELD_CATALOG_KEY_PREFIX + nodeId,
+                encodeFields(String.valueOf(held.version), held.versionIds, held.storeName));
     }
 
-    /** Records that {@code nodeId} starts now, with {@code catalogVersion}. */
-    void writeStart(int nodeId, long catalogVersion) throws IOException {
-        objectStore.delete(START_KEY_PREFIX + nodeId);
-        objectStore.putIfAbsent(
-                START_KEY_PREFIX + nodeId,
-                encodeFields(String.valueOf(catalogVersion), Instant.now().toString()));
+    /** Returns null also for a damaged record. */
+    @Nullable
+    HeldCatalog findHeldCatalog(int nodeId) throws IOException {
+        String[] fields = readFields(HELD_CATALOG_KEY_PREFIX + nodeId, "", 3);
+        return fields.length == 3 && fields[0].matches("\\d{1,18}")
+                ? new HeldCatalog(Long.parseLong(fields[0]), fields[1], fields[2])
+                : null;
     }
 
-    /** Returns whether {@code nodeId} last started after {@code time}, with at most {@code maxCatalogVersion}. */
-    boolean hasStartedAfter(int nodeId, Instant time, long maxCatalogVersion) throws IOException {
-        String[] fields = readFields(START_KEY_PREFIX + nodeId, "", 2);
-        try {
-            return fields.length == 2
-                    && Long.parseLong(fields[0]) <= maxCatalogVersion
-                    && Instant.parse(fields[1]).isAfter(time);
-        } catch (NumberFormatException | DateTimeParseException _) {
-            // A damaged record does not rule it out.
-            return true;
-        }
+    void deleteHeldCatalog(int nodeId) throws IOException {
+        objectStore.delete(HELD_CATALOG_KEY_PREFIX + nodeId);
     }
 
     void writeMount(int nodeId, String incarnationId, StoreLocation.Mount mount) throws IOException {

@@ -41,19 +41,63 @@ class PutBackStoreTest {
 
     @ParameterizedTest
     @CsvSource({"copy, false", "copy, true", "original, false", "original, true"})
-    void lateNodeJoinsAfterDdlAndRecovery(String storeName, boolean isDeclaredLost) throws Exception {
+    void forkedNodeWaitsUntilItAdoptsTheStore(String storeName, boolean isDeclaredLost) throws Exception {
         putBackStore(storeName, true);
         CatalogService running = startMajority();
         running.update(editor -> createRole(editor, "other"));
-        running.update(editor -> recoverSources(editor, isDeclaredLost));
+        Catalog expected = running.update(editor -> recoverSources(editor, isDeclaredLost));
+        StoreAdoption adoption = createAdoption(3);
+        Path segment = Files.createFile(directory.resolve("log-3/segment"));
 
-        Catalog merged = startNode(3).getCatalog();
+        assertThat(adoption.findWaitReason()).contains("another history", "adopt-store");
+        assertThat(adoption.selectHistory(""))
+                .contains("role \"later\" is only on this node", "role \"other\" is only in object_store")
+                .doesNotContain("shared");
+        assertThatThrownBy(() -> adoption.selectHistory("node")).hasMessageContaining("put the copy back again");
+        assertThatThrownBy(() -> adoption.selectHistory("both")).hasMessageContaining("history=both");
+        assertThat(running.refresh()).isEqualTo(expected);
+        assertThat(segment).exists();
 
-        assertThat(merged.roles().values())
-                .map(RoleDefinition::name)
-                .containsExactly("livemirror", "shared", "other", "later");
-        assertThat(merged.nodes()).containsOnlyKeys(1, 2, 3);
-        assertThat(running.refresh()).isEqualTo(merged);
+        adoptStore(adoption);
+
+        assertThat(segment).doesNotExist();
+        assertThat(running.refresh().identity().disks().get(3).id()).isEqualTo(ClusterIdentity.NodeDisk.LOST_ID);
+        Catalog adopted = startNode(3).getCatalog();
+        assertThat(adopted.roles()).isEqualTo(expected.roles());
+        assertThat(adopted.nodes()).containsOnlyKeys(1, 2, 3);
+        assertThat(running.refresh()).isEqualTo(adopted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"disk", "address"})
+    void storeOfADrillIsRefusedWithoutAChange(String difference) throws Exception {
+        putBackStore("copy", true);
+        CatalogService running = startMajority();
+        Catalog expected = running.update(editor -> {
+            for (int nodeId : List.of(1, 2)) {
+                if (difference.equals("disk")) {
+                    editor.updateIdentity(
+                            identity -> identity.withDisk(nodeId, new ClusterIdentity.NodeDisk("drill", 0)));
+                } else {
+                    editor.putNode(new NodeDefinition(nodeId, "127.0.0.2", 0, 0, 0, 0, "a", false));
+                }
+            }
+        });
+
+        assertThatThrownBy(() -> createAdoption(3).findWaitReason()).hasMessageContaining("Correct object_store");
+        assertThat(running.refresh()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"copy", "original"})
+    void detectedPutBackFencesTheSendersOnce(String storeName) throws Exception {
+        putBackStore(storeName, false);
+        String previousId = new CatalogService(store).getCatalog().identity().formatHistoryId();
+
+        String historyId = startMajority().getCatalog().identity().formatHistoryId();
+
+        assertThat(historyId).isNotEqualTo(previousId);
+        assertThat(startNode(3).getCatalog().identity().formatHistoryId()).isEqualTo(historyId);
     }
 
     @Test
@@ -87,13 +131,7 @@ class PutBackStoreTest {
 
         FutureTask<CatalogService> staleStart = startWaitingNode(1);
         FutureTask<CatalogService> emptyStart = startWaitingNode(emptyNodeId);
-        // Each round of either node's wait writes a request.
-        Set<String> requests = new HashSet<>();
-        while (requests.size() < 7 && !staleStart.isDone() && !emptyStart.isDone()) {
-            requests.add(new StoreProbe(store).readRequest());
-            Thread.sleep(10);
-        }
-        assertThat(List.of(staleStart, emptyStart)).noneMatch(FutureTask::isDone);
+        requireWaitingNodes(List.of(staleStart, emptyStart), 7);
         startNode(3);
 
         assertThat(staleStart.get().getCatalog().findRole("later")).isNotNull();
@@ -101,33 +139,84 @@ class PutBackStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2})
-    void dropIsNotRestoredAfterAMajorityHasRunWithoutIt(int startedCount) throws Exception {
-        startNode(1);
-        startNode(2);
-        CatalogService late = startNode(3);
-        Catalog expected = late.update(editor -> editor.createSource("shard", false, null));
-        MemoryObjectStore copy = copyStore();
-        late.update(editor -> editor.removeObject(expected.findSource("shard").id()));
-        Path localFile = directory.resolve("catalog-3");
-        // The file system's clock is coarse.
-        Files.setLastModifiedTime(localFile, FileTime.from(Instant.now()));
-        store = copy;
+    @CsvSource({"0, -60", "1, 60", "2, -60", "2, 60"})
+    void dropOfAMinorityWaitsWhateverItsFileTime(int startedCount, int fileTimeOffsetSeconds) throws Exception {
+        Catalog expected = putBackStoreWithoutDrop(List.of(3));
         for (int nodeId = 1; nodeId <= startedCount; nodeId++) {
             startNode(nodeId);
         }
+        Files.setLastModifiedTime(
+                directory.resolve("catalog-3"), FileTime.from(Instant.now().plusSeconds(fileTimeOffsetSeconds)));
+        StoreAdoption adoption = createAdoption(3);
 
-        if (startedCount == 2) {
-            assertThatThrownBy(() -> NodeRegistration.openCatalog(store, localFile, 3, location))
-                    .hasMessageContainingAll("nodes [1, 2]", "source \"shard\"", "probes/start-");
-            assertThat(new CatalogService(store).getCatalog()).isEqualTo(expected);
-            store.delete("probes/start-1");
-            store.delete("probes/start-2");
-        }
-        assertThat(NodeRegistration.openCatalog(store, localFile, 3, location)
-                        .getCatalog()
-                        .sources())
-                .isEmpty();
+        assertThat(adoption.findWaitReason()).contains("drops data", "adopt-store");
+        assertThat(adoption.selectHistory("")).contains("source \"shard\" is only in object_store");
+        assertThat(new CatalogService(store).getCatalog()).isEqualTo(expected);
+
+        adoption.selectHistory("node");
+
+        assertThat(adoption.findWaitReason()).isNull();
+        assertThat(new CatalogService(store).getCatalog().sources()).isEmpty();
+    }
+
+    @Test
+    void dropThatAMajorityHoldsNeedsNoOperator() throws Exception {
+        putBackStoreWithoutDrop(List.of(2, 3));
+        assertThat(createAdoption(3).findWaitReason()).contains("drops data");
+
+        FutureTask<CatalogService> secondStart = startWaitingNode(2);
+        startNode(3);
+
+        assertThat(secondStart.get().refresh().sources()).isEmpty();
+        assertThat(secondStart.get().getCatalog().findRole("later")).isNotNull();
+        assertThat(store.list("probes/catalog-")).isEmpty();
+    }
+
+    @Test
+    void nodeThatHasRunWithoutItsCatalogIsNoLongerAHolder() throws Exception {
+        putBackStoreWithoutDrop(List.of(2, 3));
+        assertThat(createAdoption(3).findWaitReason()).contains("drops data");
+        Files.delete(directory.resolve("catalog-3"));
+        new StoreProbe(store).deleteRollback();
+        startNode(3);
+
+        assertThat(createAdoption(2).findWaitReason()).contains("drops data");
+    }
+
+    @Test
+    void discardingADropNeedsARunningNodeAndFencesItsSendersAndIds() throws Exception {
+        Catalog stored = putBackStoreWithoutDrop(List.of(3));
+        Catalog discarded = CatalogService.readLocalCopy(directory.resolve("catalog-3"));
+        StoreAdoption adoption = createAdoption(3);
+        assertThatThrownBy(() -> adoption.selectHistory("store")).hasMessageContaining("start the other nodes first");
+        assertThat(new CatalogService(store).getCatalog()).isEqualTo(stored);
+
+        adoptStore(adoption);
+
+        Catalog adopted = new CatalogService(store).getCatalog();
+        assertThat(adoption.findWaitReason()).isNull();
+        assertThat(adopted.sources()).isEqualTo(stored.sources());
+        assertThat(adopted.nextId()).isGreaterThanOrEqualTo(discarded.nextId());
+        assertThat(adopted.identity().formatHistoryId())
+                .isNotEqualTo(discarded.identity().formatHistoryId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"copy", "original"})
+    void emptyNodeWaitsForANodeThatHoldsADrop(String storeName) throws Exception {
+        putBackStoreWithoutDrop(List.of(2, 3));
+        location = new TestLocation(storeName, null, false);
+        assertThat(createAdoption(3).findWaitReason()).contains("drops data");
+        emptyNodeIds.add(4);
+
+        FutureTask<CatalogService> emptyStart = startWaitingNode(4);
+        requireWaitingNodes(List.of(emptyStart), 3);
+        createAdoption(3).selectHistory("node");
+        FutureTask<CatalogService> secondStart = startWaitingNode(2);
+        startNode(3);
+
+        assertThat(secondStart.get().getCatalog().findRole("later")).isNotNull();
+        assertThat(emptyStart.get().getCatalog().findRole("later")).isNotNull();
     }
 
     @ParameterizedTest
@@ -181,6 +270,45 @@ class PutBackStoreTest {
         location = new TestLocation(storeName, null, false);
     }
 
+    /** Returns the copy's catalog. {@code holderIds} know that its source was dropped, and node 3 has one more version. */
+    private Catalog putBackStoreWithoutDrop(List<Integer> holderIds) throws IOException {
+        List<CatalogService> nodes = List.of(startNode(1), startNode(2), startNode(3));
+        Catalog copied = nodes.getLast().update(editor -> editor.createSource("shard", false, null));
+        MemoryObjectStore copy = copyStore();
+        nodes.getLast()
+                .update(editor -> editor.removeObject(copied.findSource("shard").id()));
+        holderIds.forEach(nodeId -> nodes.get(nodeId - 1).refresh());
+        nodes.getLast().update(editor -> List.of("later", "last").forEach(name -> createRole(editor, name)));
+        store = copy;
+        return copied;
+    }
+
+    /** Each round of a node's wait writes a request. */
+    private void requireWaitingNodes(List<FutureTask<CatalogService>> starts, int requestCount) throws Exception {
+        Set<String> requests = new HashSet<>();
+        while (requests.size() < requestCount && starts.stream().noneMatch(FutureTask::isDone)) {
+            requests.add(new StoreProbe(store).readRequest());
+            Thread.sleep(10);
+        }
+        assertThat(starts).noneMatch(FutureTask::isDone);
+    }
+
+    private StoreAdoption createAdoption(int nodeId) throws IOException {
+        Path logDirectory = Files.createDirectories(directory.resolve("log-" + nodeId));
+        return new StoreAdoption(store, directory.resolve("catalog-" + nodeId), logDirectory, nodeId, location);
+    }
+
+    /** Selects the store's history while node 1 answers probes. */
+    private void adoptStore(StoreAdoption adoption) throws Exception {
+        FutureTask<String> selection = new FutureTask<>(() -> adoption.selectHistory("store"));
+        Thread.ofPlatform().daemon().start(selection);
+        while (!selection.isDone()) {
+            new StoreProbe(store).writeResponse(1);
+            Thread.sleep(10);
+        }
+        assertThat(selection.get()).contains("has deleted its catalog and logs");
+    }
+
     private MemoryObjectStore copyStore() throws IOException {
         MemoryObjectStore copy = new MemoryObjectStore();
         for (String key : store.list("")) {
@@ -207,7 +335,7 @@ class PutBackStoreTest {
 
     private CatalogService startNode(int nodeId) throws IOException {
         Path localFile = directory.resolve("catalog-" + nodeId);
-        LateArrival.mergeCatalog(store, localFile, location);
+        assertThat(createAdoption(nodeId).findWaitReason()).isNull();
         CatalogService catalogs = NodeRegistration.openCatalog(store, localFile, nodeId, location);
         NodeDefinition node = new NodeDefinition(nodeId, "127.0.0.1", 0, 0, 0, 0, "a", false);
         boolean hasLog = !emptyNodeIds.contains(nodeId);

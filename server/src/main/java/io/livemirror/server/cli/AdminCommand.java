@@ -66,6 +66,24 @@ final class AdminCommand {
     }
 
     @Command(
+            name = "adopt-store",
+            description =
+                    "Prints how the catalog of a node that waits to start differs from that of an object store that was put back. With --history, selects one of them. --server must be that node.")
+    void adoptStore(
+            @Mixin HttpServerOptions target,
+            @Option(
+                            names = "--history",
+                            paramLabel = "store|node",
+                            showDefaultValue = Visibility.NEVER,
+                            description =
+                                    "store deletes the node's catalog and logs. node applies the node's definitions, including its drops.")
+                    @Nullable
+                    String history)
+            throws IOException, InterruptedException {
+        target.printAction("adopt-store", Map.of("history", Objects.requireNonNullElse(history, "")));
+    }
+
+    @Command(
             name = "recover",
             aliases = "recover-source",
             description =

@@ -9,6 +9,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.identity.StoreAdoption;
 import io.livemirror.cluster.recovery.RecoveryRequest;
 import io.livemirror.cluster.recovery.SourceRecovery;
 import io.livemirror.core.error.LivemirrorException;
@@ -59,6 +60,7 @@ public record Administration(
                 setServingReplicaCount(request.path("count").asInt());
             case "discard-unreadable-rows" ->
                 discardUnreadableRows(request.path("source").asText());
+            case "adopt-store" -> throw StoreAdoption.createNoConflictError();
             case "backup-end" -> {
                 backups.endBackup(parseBackupId(request));
                 yield new Outcome("the backup has ended", true);

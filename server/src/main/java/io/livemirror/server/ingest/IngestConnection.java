@@ -153,9 +153,14 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             RoleDefinition role = sql.confirmLogin(authenticated);
             SourceDefinition source = request.sourceName() == null ? null : findSource(request.sourceName(), role);
             if (request.startsSession()) {
+                String historyId = catalogs.getCatalog().identity().formatHistoryId();
                 socket.eventLoop().execute(() -> startSession(role));
                 while (socket.isActive() && confirmRights(role, SESSION_CONFIRMATION_TIMEOUT)) {
                     LockSupport.parkNanos(CONFIRMATION_INTERVAL.toNanos());
+                    if (!historyId.equals(catalogs.getCatalog().identity().formatHistoryId())) {
+                        // The sender fails when it finds the new id in the next directory.
+                        var _ = socket.close();
+                    }
                 }
             } else {
                 Catalog catalog = source == null ? tryRefreshCatalog() : catalogs.getCatalog();
@@ -309,7 +314,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                 addresses,
                 sourceId,
                 catalog.version(),
-                catalog.identity().incarnationId(),
+                catalog.identity().formatHistoryId(),
                 catalog.features().clusterLevel());
     }
 

@@ -9,9 +9,9 @@ import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.connector.ConnectorHost;
 import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.UrlCipher;
-import io.livemirror.cluster.identity.LateArrival;
 import io.livemirror.cluster.identity.NodeIdentity;
 import io.livemirror.cluster.identity.NodeRegistration;
+import io.livemirror.cluster.identity.StoreAdoption;
 import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
 import io.livemirror.cluster.placement.ReplicaShortage;
@@ -125,7 +125,7 @@ final class Node {
         DataDirectory directory = addService(new DataDirectory(config.dataDirectory()));
         ObjectStore objectStore = openObjectStore(directory);
         ConfiguredStoreLocation location = new ConfiguredStoreLocation(config);
-        LateArrival.mergeCatalog(objectStore, directory.getCatalogFile(), location);
+        waitForCatalogDecision(directory, objectStore, location);
         CatalogService catalogs = NodeRegistration.openCatalog(
                 objectStore, directory.getCatalogFile(), config.node().id(), location);
         NodeRegistration registration = addService(new NodeRegistration(
@@ -211,6 +211,28 @@ final class Node {
         acceptsSql = true;
         // Stops first, while the ingest port can still redirect senders to the new leaders.
         addService(host::transferLeaderships);
+    }
+
+    private void waitForCatalogDecision(
+            DataDirectory directory, ObjectStore objectStore, ConfiguredStoreLocation location) throws IOException {
+        Catalog known = CatalogService.readLocalCopy(directory.getCatalogFile());
+        if (known == null) {
+            return;
+        }
+        directory.checkOwner(known.clusterId(), config.node().id());
+        StoreAdoption adoption = new StoreAdoption(
+                objectStore,
+                directory.getCatalogFile(),
+                directory.getLogDirectory(),
+                config.node().id(),
+                location);
+        new OperatorWait(config, security)
+                .waitForDecision(
+                        adoption::getStoredCatalog,
+                        adoption::findWaitReason,
+                        "adopt-store",
+                        request ->
+                                adoption.selectHistory(request.path("history").asText()));
     }
 
     private ObjectStore openObjectStore(DataDirectory directory) throws IOException {

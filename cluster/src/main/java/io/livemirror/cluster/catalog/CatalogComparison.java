@@ -1,0 +1,63 @@
+package io.livemirror.cluster.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Compares the definitions of {@code known}, a node's own catalog, with those of {@code stored}, the object store's. */
+public record CatalogComparison(Catalog known, Catalog stored) {
+    private static final Placement NO_PLACEMENT = new Placement(List.of(), List.of(), List.of(), 0);
+
+    /** Returns whether neither catalog was derived from the other. */
+    public boolean isForked() {
+        return !CatalogStore.hasSameHistory(known, stored);
+    }
+
+    /** Returns whether {@code known} lacks a source, a table or a column of {@code stored}. */
+    public boolean dropsData() {
+        return !known.sources().keySet().containsAll(stored.sources().keySet())
+                || stored.tables().values().stream().anyMatch(table -> {
+                    TableDefinition current = known.tables().get(table.schema().id());
+                    return current == null
+                            || table.schema().columns().stream()
+                                    .anyMatch(column -> current.schema().findColumnIndex(column.id()) < 0);
+                });
+    }
+
+    /** Returns a line for each name whose definition differs. */
+    public List<String> describeDifferences() {
+        Map<String, Object> knownObjects = indexObjects(known);
+        Map<String, Object> storedObjects = indexObjects(stored);
+        SortedSet<String> names = new TreeSet<>(knownObjects.keySet());
+        names.addAll(storedObjects.keySet());
+        return names.stream()
+                .filter(name -> !Objects.equals(knownObjects.get(name), storedObjects.get(name)))
+                .map(name -> {
+                    if (!storedObjects.containsKey(name)) {
+                        return name + " is only on this node";
+                    }
+                    return name + (knownObjects.containsKey(name) ? " differs" : " is only in object_store");
+                })
+                .toList();
+    }
+
+    private static Map<String, Object> indexObjects(Catalog catalog) {
+        Map<String, Object> objects = new TreeMap<>();
+        for (TableDefinition table : catalog.tables().values()) {
+            objects.put("table " + BindingRegistry.formatName(table.schema()), table);
+        }
+        for (ViewDefinition view : catalog.views().values()) {
+            objects.put("view " + BindingRegistry.formatName(view.schemaName(), view.name()), view);
+        }
+        for (SourceDefinition source : catalog.sources().values()) {
+            objects.put("source \"" + source.name() + '"', source.withPlacement(NO_PLACEMENT));
+        }
+        catalog.roles().values().forEach(role -> objects.put("role \"" + role.name() + '"', role));
+        catalog.schemaNames().forEach(name -> objects.put("schema \"" + name + '"', name));
+        objects.put("the number of serving replicas", catalog.servingReplicaCount());
+        return objects;
+    }
+}
