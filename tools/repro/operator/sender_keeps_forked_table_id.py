@@ -12,7 +12,7 @@ import time
 
 from procedures import IS_CONTROL, put_back_copy
 
-from cluster import encode_heartbeat, encode_transaction, get_micros, run_main
+from cluster import encode_heartbeat, encode_transaction, get_micros, require, run_main, wait_until
 from fault_cluster import create_fault_cluster, create_insert, poll_until
 
 sys.argv.append("--in-place")
@@ -31,7 +31,8 @@ def main() -> tuple[bool, str]:
         cluster.execute_sql(3, DDL.format("note"))
         timestamp = get_micros()
         change = create_insert("entry", id=7, note=7) if IS_COLUMN else create_insert("note", id=7)
-        source.ingest.send(encode_transaction(2, timestamp, [change]) + encode_heartbeat(timestamp))
+        transaction = encode_transaction(2, timestamp, [change]) + encode_heartbeat(timestamp)
+        source.ingest.send(transaction)
         time.sleep(8)
         cluster.kill_nodes(3)
         put_back_copy(cluster)
@@ -42,6 +43,11 @@ def main() -> tuple[bool, str]:
         if not IS_CONTROL:
             cluster.run_admin(1, "recover", "--from-checkpoint", "--lost-nodes", "3")
         poll_until(lambda: source.ingest.saved_sequence == 2 or source.ingest.process.poll() is not None, 30)
+        if IS_CONTROL and source.ingest.saved_sequence < 2:
+            require("start the sender again" in source.ingest.get_stderr(), f"the sender was not fenced: {source.ingest.get_stderr()}")
+            source.ingest = cluster.open_ingest(source.name)
+            source.ingest.send(transaction)
+            wait_until(lambda: source.ingest.saved_sequence == 2, "the restarted sender saves sequence 2")
         if source.ingest.saved_sequence < 2:
             return not IS_CONTROL, f"sequence 2 was not saved: status={source.ingest.process.poll()} {source.ingest.get_stderr()}"
         rows = cluster.query_at(1, timestamp, "SELECT invoice FROM entry WHERE invoice = 7" if IS_COLUMN else "SELECT id FROM invoice").rows
