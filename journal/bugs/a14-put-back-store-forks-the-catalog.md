@@ -50,3 +50,5 @@ A copy with the same inode or S3 prefix skipped the wait for a majority. A node 
 once they have written a version (`--in-place --ddl-on-copy`). Merging without that evidence would also merge the DDL of an undetected clone.
 
 **Tests.** `PutBackStoreTest`, `CatalogMergeTest`. **Cost.** Two more reads at each start, and up to one catalog object per late node after a put-back.
+
+**Later.** [J10](j10-file-time-orders-a-late-drop.md) deleted the merge and its tests.

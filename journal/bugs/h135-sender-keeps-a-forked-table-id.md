@@ -21,3 +21,5 @@ need not intersect. The manual's first step therefore stops the senders.
 
 **Cost.** After a restart or a change of tables, a node describes none until it has reached such a majority, without which nothing can be saved either.
 A client of 0.3.0 that starts meanwhile gives up after three attempts, as if no node ran. Each catalog version is compared with the previous one.
+
+**Later.** [J10](j10-file-time-orders-a-late-drop.md) reproduced the remaining case, and fenced its sender.

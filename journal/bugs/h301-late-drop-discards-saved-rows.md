@@ -14,3 +14,5 @@ Only a running sender could carry that id across, which is [H135](h135-sender-ke
 **Tests.** `CatalogMergeTest.conflictIsRefusedWithoutAChange` and `droppedColumnIsRefusedAlthoughTheStoreHasNoChange`. The case of a late `DROP SOURCE` expected a merge, and now expects the refusal.
 
 **Cost.** Such a node needs an empty data directory.
+
+**Later.** [J10](j10-file-time-orders-a-late-drop.md) deleted the merge and its tests.

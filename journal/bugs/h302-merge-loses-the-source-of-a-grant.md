@@ -5,3 +5,5 @@
 **Cause and fix.** `DefinitionMerge` rebuilt each grant without its `sourceId`, so a pending column grant no longer said which shard had migrated. It now keeps it.
 
 **Test.** `CatalogMergeTest.pendingGrantKeepsItsSource`. **Cost.** None.
+
+**Later.** [J10](j10-file-time-orders-a-late-drop.md) deleted the merge and its test.

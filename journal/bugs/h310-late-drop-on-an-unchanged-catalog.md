@@ -16,3 +16,5 @@ has started without it after the node wrote its own catalog. The message says ho
 **Test.** `PutBackStoreTest.dropIsNotRestoredAfterAMajorityHasRunWithoutIt`.
 
 **Cost.** One deletion and one put at each start, and the new object `probes/start-NODE_ID`.
+
+**Later.** [J10](j10-file-time-orders-a-late-drop.md) replaced this comparison of times and its test.
