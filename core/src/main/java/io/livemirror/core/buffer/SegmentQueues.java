@@ -100,8 +100,8 @@ final class SegmentQueues {
         if (getTotalBytes() > capacityBytes) {
             return null;
         }
-        long allocation = NativeMemory.allocateBytes(byteCount + NativeMemory.OS_PAGE_BYTES);
-        long address = (allocation + NativeMemory.OS_PAGE_BYTES - 1) & -NativeMemory.OS_PAGE_BYTES;
+        long allocation = NativeMemory.allocateBytes(byteCount + NativeMemory.IO_PAGE_BYTES);
+        long address = (allocation + NativeMemory.IO_PAGE_BYTES - 1) & -NativeMemory.IO_PAGE_BYTES;
         return moveToEnd(new PoolSegment(address, byteCount, allocation), region);
     }
 
@@ -136,8 +136,7 @@ final class SegmentQueues {
 
     /** Returns the memory of a claimed, empty segment to the system. It stays claimed. */
     void releaseSegment(PoolSegment segment) {
-        NativeMemory.adviseRange(
-                segment.address, segment.byteSize & -NativeMemory.OS_PAGE_BYTES, NativeMemory.Advice.DONT_NEED);
+        NativeMemory.releasePages(segment.address, segment.byteSize);
         if (segment.dedicatedAddress != 0) {
             NativeMemory.freeBytes(segment.dedicatedAddress);
         }

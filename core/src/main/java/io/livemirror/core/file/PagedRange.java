@@ -16,7 +16,7 @@ import java.util.function.LongPredicate;
  * verifies the whole range and computes a checksum for each page, against which every later load is verified. Thread-safe.
  */
 public final class PagedRange extends BufferTable {
-    public static final int PAGE_BYTES = NativeMemory.OS_PAGE_BYTES;
+    public static final int PAGE_BYTES = NativeMemory.IO_PAGE_BYTES;
     public static final long NO_SLOT = 0;
 
     private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PAGE_BYTES);

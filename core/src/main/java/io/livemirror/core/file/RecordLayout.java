@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * records and then a checksum. Only the process that has written the pages reads them, so the format has no version. Immutable.
  */
 public final class RecordLayout {
-    public static final int PAGE_BYTES = NativeMemory.OS_PAGE_BYTES;
+    public static final int PAGE_BYTES = NativeMemory.IO_PAGE_BYTES;
 
     private static final int CHECKSUM_OFFSET = PAGE_BYTES - Integer.BYTES;
     private static final int MAX_RECORD_BYTES = 128;

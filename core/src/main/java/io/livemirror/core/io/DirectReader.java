@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An aligned buffer, with the means to fill it by concurrent reads. Threads borrow one for each round of reads. */
 final class DirectReader implements AutoCloseable {
-    static final int BUFFER_BYTES = IoScheduler.DISK_REQUEST_BYTES + 2 * NativeMemory.OS_PAGE_BYTES;
+    static final int BUFFER_BYTES = IoScheduler.DISK_REQUEST_BYTES + 2 * NativeMemory.IO_PAGE_BYTES;
 
     /** One in this many reads goes through the page cache, so that it acquires the ranges that are read repeatedly. */
     private static final int PAGE_CACHE_ADMISSION_INTERVAL = 16;
 
     private static final Deque<DirectReader> IDLE_READERS = new ConcurrentLinkedDeque<>();
 
-    private final MemorySegment buffer = Arena.global().allocate(BUFFER_BYTES, NativeMemory.OS_PAGE_BYTES);
+    private final MemorySegment buffer = Arena.global().allocate(BUFFER_BYTES, NativeMemory.IO_PAGE_BYTES);
     private final @Nullable AsynchronousReads context = AsynchronousReads.tryCreate();
 
     private DirectReader() {}

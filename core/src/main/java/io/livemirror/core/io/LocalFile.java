@@ -83,7 +83,7 @@ public final class LocalFile implements ReadableFile {
             return false;
         }
         IoClass.runBlockingTransfer(() -> {
-            for (long position = start & -NativeMemory.OS_PAGE_BYTES;
+            for (long position = start & -NativeMemory.IO_PAGE_BYTES;
                     position < end;
                     position += IoScheduler.DISK_REQUEST_BYTES) {
                 long requestStart = position;

@@ -9,16 +9,19 @@ import org.agrona.UnsafeApi;
  * interrupts and deoptimizes every thread that is inside a scan kernel.
  */
 public final class NativeMemory {
-    public static final int OS_PAGE_BYTES = 4096;
+    /** The unit of file layouts and direct reads. The kernel's memory pages can be larger. */
+    public static final int IO_PAGE_BYTES = 4096;
+
     public static final int HUGE_PAGE_BYTES = 2 << 20;
 
+    /** A multiple of the kernel's page size. Its minimum makes x86 and ARM64 kernels release the same ranges. */
+    private static final long RELEASE_UNIT_BYTES = Math.max(64 << 10, UnsafeApi.pageSize());
+
+    private static final int MADV_DONTNEED = 4;
     private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     /** Hints to the Linux kernel. Other systems ignore them. */
     public enum Advice {
-
-        /** Frees anonymous pages, which then read as zeros. */
-        DONT_NEED(4),
         HUGE_PAGES(14),
         /** Takes the page faults in the system call. In Java code they would delay every safepoint. */
         POPULATE_WRITE(23),
@@ -70,7 +73,16 @@ public final class NativeMemory {
 
     /** Applies {@code advice} to the pages that contain the range. The kernel may refuse it, which is harmless. */
     public static void adviseRange(long address, long byteCount, Advice advice) {
-        long pageAddress = address & -OS_PAGE_BYTES;
+        long pageAddress = address & -UnsafeApi.pageSize();
         VirtualMemory.adviseRange(pageAddress, address + byteCount - pageAddress, advice.code);
+    }
+
+    /** Frees the anonymous pages that lie wholly inside the range, which then read as zeros. No other byte changes. */
+    public static void releasePages(long address, long byteCount) {
+        long start = (address + RELEASE_UNIT_BYTES - 1) & -RELEASE_UNIT_BYTES;
+        long end = (address + byteCount) & -RELEASE_UNIT_BYTES;
+        if (start < end) {
+            VirtualMemory.adviseRange(start, end - start, MADV_DONTNEED);
+        }
     }
 }

@@ -89,7 +89,7 @@ final class PagePool implements AutoCloseable {
                 ? removeEmptySlab()
                 : 0;
         if (allocation != 0) {
-            NativeMemory.adviseRange(alignSlab(allocation), SLAB_BYTES, NativeMemory.Advice.DONT_NEED);
+            NativeMemory.releasePages(alignSlab(allocation), SLAB_BYTES);
             NativeMemory.freeBytes(allocation);
         }
     }
