@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Upgrades a loaded cluster of release 0.3.0 node by node, with one rollback, and compares every row with a model.
+"""Upgrades a loaded cluster of an earlier release node by node, with one rollback, and compares every row with a model.
 
 After each step it runs DDL through each node, reads tables and views on each node, and makes a backup. At the end it restores
-each backup, compares its rows at the cut, and continues the senders into it. Half of the senders are of release 0.3.0.
+each backup, compares its rows at the cut, and continues the senders into it. Half of the senders are of that release.
 --control restarts the same nodes, but runs the release under test from the start.
 """
 
@@ -27,11 +27,12 @@ from pgwire import Connection, SqlError, parse_timestamp
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--steps", default="1:new,2:new,1:old,1:new,3:new", help="NODE_ID:RELEASE for each restart")
+parser.add_argument("--release", choices=("0_3_0", "0_4_0"), default="0_4_0")
 parser.add_argument("--kill", action="store_true", help="stop nodes with SIGKILL")
 parser.add_argument("--s3", action="store_true")
 parser.add_argument("--control", action="store_true")
 OPTIONS = parser.parse_args()
-LAUNCHERS = {"new": LAUNCHER, "old": LAUNCHER if OPTIONS.control else get_earlier_launcher("LIVEMIRROR_0_3_0")}
+LAUNCHERS = {"new": LAUNCHER, "old": LAUNCHER if OPTIONS.control else get_earlier_launcher(f"LIVEMIRROR_{OPTIONS.release}")}
 KEY_TYPES = {"by_integer": "bigint", "by_text": "text", "by_citext": "citext", "by_array": "numeric[]"}
 KEY_FORMATS = {"by_integer": ["{}"], "by_text": ["k{}"], "by_citext": ["key{}", "KEY{}", "Key{}"],
                "by_array": ["{{{}}}", "{{{}.0}}", "{{{}.00}}"]}

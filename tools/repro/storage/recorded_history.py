@@ -397,7 +397,7 @@ class Run:
         cluster.enable_peer_proxies(OPTIONS.nodes)
         lasting_faults = ["isolate", "links", "silence"]
         if OPTIONS.s3:
-            cluster.enable_s3(OPTIONS.nodes)
+            cluster.enable_s3(16)  # Replacement nodes need proxies too.
             lasting_faults += ["stalled", "unavailable", "lost-responses"]
             for proxy in cluster.s3_proxies.values():
                 proxy.RequestHandlerClass = FaultyS3Handler
