@@ -1,0 +1,75 @@
+# Journal
+
+Each entry has a problem, the options that were tried with their numbers, and the failures. [bugs/](bugs) has one for each bug, named by its id in
+[scripts.tsv](../tools/repro/scripts.tsv). These are the decisions and measurements:
+
+- [Aggregate cache](decisions/aggregate-cache.md)
+- [Cached aggregates by row id range](decisions/aggregates-by-row-id.md)
+- [Operators for ordinary analytic queries](decisions/analytic-operators.md)
+- [The baseline](decisions/baseline.md)
+- [Benchmark runs](decisions/benchmark-runs.md)
+- [A buffer pool instead of mapped files](decisions/buffer-pool.md)
+- [The aggregate cache on small sources](decisions/cache-of-small-sources.md)
+- [The catalog and the balancer](decisions/catalog-and-placement.md)
+- [The change batch format](decisions/change-batches.md)
+- [Cluster runs of release 0.2.0](decisions/cluster-runs-0.2.0.md)
+- [Cluster runs and long tests of release 0.3.0](decisions/cluster-runs-0.3.0.md)
+- [Code review](decisions/code-review.md)
+- [Replay when the index does not fit in memory](decisions/cold-reads.md)
+- [Column encoding](decisions/column-encoding.md)
+- [Correlated inequalities](decisions/correlated-inequalities.md)
+- [What the fixes of 0.4.0 cost](decisions/cost-of-the-fixes.md)
+- [The differential test](decisions/differential-test.md)
+- [Direct reads and row copies](decisions/direct-reads.md)
+- [The CPU and disk cost of the diverse workload](decisions/diverse-workload-cost.md)
+- [Wide rows, random keys and realistic dashboards](decisions/diverse-workload.md)
+- [Measurements of releases 0.1.0 and 0.2.0](decisions/earlier-releases.md)
+- [Expression evaluation](decisions/expression-evaluation.md)
+- [The nodes' garbage collector](decisions/garbage-collector.md)
+- [Grouping and TPC-H across nodes](decisions/grouping-across-nodes.md)
+- [Hash join and runtime filters](decisions/hash-join.md)
+- [Identity, recovery and backup](decisions/identity-and-backup.md)
+- [Recurring work that follows the changes](decisions/incremental-metadata.md)
+- [The independent check](decisions/independent-check.md)
+- [Ingest, export, start-up and the test suite](decisions/interfaces.md)
+- [The bound on lag](decisions/lag-bound.md)
+- [Lag spikes on six machines](decisions/lag-spikes.md)
+- [The tail of lag](decisions/lag-tail.md)
+- [Large groupings, percentiles and join builds](decisions/large-groupings.md)
+- [Measuring on shared virtual machines](decisions/measuring-on-virtual-machines.md)
+- [Runs that check the memory fixes of 0.4.0](decisions/memory-runs.md)
+- [A disk cache that is smaller than the files in use](decisions/object-cache.md)
+- [Deleting by reference, and keeping unreadable tables](decisions/object-lifetime.md)
+- [Old disks, and the tests of each rule](decisions/old-disks.md)
+- [Pacing deletions and spills](decisions/paced-deletion.md)
+- [The partitioned exchange](decisions/partitioned-exchange.md)
+- [Following PostgreSQL](decisions/postgres-connector.md)
+- [Throughput and lag with real PostgreSQL shards](decisions/postgres-throughput.md)
+- [The primary index: a small hash table over sorted runs](decisions/primary-index.md)
+- [Failover of a running query](decisions/query-failover.md)
+- [Query scheduler](decisions/query-scheduler.md)
+- [Corrupt objects, lost logs and stalled sources](decisions/recovery.md)
+- [Regular expressions](decisions/regular-expressions.md)
+- [Rejoins, slow leaders and silent leaders](decisions/rejoin.md)
+- [The cost of replay](decisions/replay-cost.md)
+- [The replicated log](decisions/replicated-log.md)
+- [Reserving replay's memory, CPU and disk](decisions/resource-isolation.md)
+- [One install step, and checkpoints that any replica can continue](decisions/rewrite-and-checkpoint.md)
+- [The roofline of the main job](decisions/roofline.md)
+- [Scan and aggregation kernels](decisions/scan-kernels.md)
+- [Following schema changes on several shards](decisions/schema-changes.md)
+- [The sender orders the log](decisions/sender-ordered-log.md)
+- [The demo and short commands on few cores](decisions/small-machines.md)
+- [Leases and catalog versions](decisions/snapshot-leases.md)
+- [Sort](decisions/sort.md)
+- [Proving a PostgreSQL source's history](decisions/source-history.md)
+- [Storing and sending passwords](decisions/source-secrets.md)
+- [Source types](decisions/source-types.md)
+- [Spilling one window partition or join key](decisions/spilling-windows-and-joins.md)
+- [One platform thread per SQL connection](decisions/sql-connections.md)
+- [SQL front end: our own parser and planner instead of Calcite](decisions/sql-front-end.md)
+- [DDL in transactions](decisions/transactional-ddl.md)
+- [Trino connector](decisions/trino-connector.md)
+- [Visibility: a current bitmap and an undo chain](decisions/visibility.md)
+- [Watermark traffic and short queries](decisions/watermark-traffic.md)
+- [Workload generator and oracle](decisions/workload-generator.md)
