@@ -373,7 +373,7 @@ class DdlPositionTest extends MirrorTestBase {
 
     @Test
     void commitThatWaitsForAStandbyIsMirroredUnlessItHasDdl() throws Exception {
-        mirrorTables(CREATE_EVENTS, ALL_EVENTS);
+        mirrorTables(CREATE_EVENTS + CREATE_ITEMS, ALL_EVENTS);
         shard.execute("INSERT INTO archive VALUES (-1, 0)");
         assertEqualNow(shard, ALL_EVENTS);
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -381,8 +381,11 @@ class DdlPositionTest extends MirrorTestBase {
                 setParameter("synchronous_standby_names", "absent");
                 startWaitingCommit(executor, "INSERT INTO archive VALUES (-2, 0)", 1);
                 assertThat(queryMirror(shard, "SELECT count(*) FROM archive")).containsExactly("2");
+                // This change follows a Relation message, as each table's first one after a reconnection does.
+                startWaitingCommit(executor, "INSERT INTO item VALUES (2, 0)", 2);
+                assertThat(queryMirror(shard, "SELECT count(*) FROM item")).containsExactly("2");
 
-                startWaitingCommit(executor, ARCHIVE_PARTITION, 2);
+                startWaitingCommit(executor, ARCHIVE_PARTITION, 3);
                 assertThatThrownBy(() -> cluster.execute(
                                 shard.formatBarrier() + "; SET statement_timeout = '1s'; " + ALL_EVENTS))
                         .hasMessageContaining("statement timeout");

@@ -122,6 +122,19 @@ final class SchemaWatcher {
         }
     }
 
+    /** Like {@link #includeTransaction}, but it waits until {@code xid} is visible only if some DDL can be invisible too. */
+    void includePrecedingDdl(int xid) throws SQLException, InterruptedException {
+        if (includesTransaction(applied, xid)
+                || includesTransaction(checkCatalog(0), xid)
+                || !readLockingXids().isEmpty()) {
+            includeTransaction(xid);
+        } else {
+            // Only a reading after that of the locks has the DDL that has just released its own.
+            isCheckDue = true;
+            followDefinitions();
+        }
+    }
+
     /** Returns the reading that the mappings come from. The caller holds the lock. */
     Publication getAppliedPublication() {
         return Objects.requireNonNull(applied).publication;

@@ -69,7 +69,7 @@ final class StreamedRelation {
         shape = RowShape.readColumns(message, identityColumns);
     }
 
-    /** Compares the message with a reading that includes the transaction of its first change. */
+    /** Compares the message with a reading that includes all DDL before its first change. */
     void checkDefinition(FollowedTables tables, SchemaWatcher watcher) throws SQLException {
         Publication publication = watcher.getAppliedPublication();
         if (tables.findTables(oid).isEmpty() && !publication.hasRelation(oid)) {
