@@ -3,6 +3,7 @@ package io.livemirror.session;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.definition.ddl.CatalogChange;
+import io.livemirror.definition.ddl.ReferenceSources;
 import io.livemirror.definition.ddl.StatementTargets;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,12 @@ record PendingDefinitions(
             changes.forEach(change -> change.commitCheck().run());
         }
         service.sourceStatements.commitChanges(
-                service.environment.catalogService(), editor -> repeatChanges(editor, !isUninterrupted), warnings);
+                service.environment.catalogService(),
+                editor -> {
+                    Catalog before = editor.getCatalog();
+                    repeatChanges(editor, !isUninterrupted);
+                    ReferenceSources.requireUnchangedViews(before, editor.getCatalog());
+                },
+                warnings);
     }
 }

@@ -25,7 +25,7 @@ public final class TableEditor {
 
     public static final int MAX_KEY_COLUMN_COUNT = 32;
 
-    private static final String SOURCE_COLUMN_NAME = "_source";
+    static final String SOURCE_COLUMN_NAME = "_source";
 
     private final @Nullable TableSchema previousSchema;
     private final List<ColumnSchema> columns = new ArrayList<>();
