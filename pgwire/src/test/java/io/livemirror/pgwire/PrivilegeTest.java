@@ -8,6 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The separate rights to read, to ingest and to administer. */
 class PrivilegeTest extends ServerTestBase {
@@ -199,6 +201,40 @@ class PrivilegeTest extends ServerTestBase {
         }
         analyst.queryRows("ALTER ROLE analyst SET max_staleness = '1s'; ALTER ROLE analyst PASSWORD 'new'");
         assertThat(client.queryError("SET ROLE analyst; TABLE parcel")).startsWith(DENIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER ROLE analyst NOSUPERUSER", "DROP ROLE analyst"})
+    void definitionAfterSetRoleNeedsTheSessionRoleAtCommit(String revocation) throws IOException {
+        client.queryRows("ALTER ROLE analyst SUPERUSER");
+        analyst.queryRows("BEGIN; SET ROLE livemirror; CREATE USER successor SUPERUSER; RESET ROLE");
+        client.queryRows(revocation);
+        assertThat(analyst.queryError("COMMIT")).startsWith(DENIED);
+        assertThat(server.getCatalogService().getCatalog().findRole("successor"))
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET ROLE livemirror; DECLARE c CURSOR WITH HOLD FOR SELECT count(*) FROM parcel; RESET ROLE",
+                "DECLARE c CURSOR WITH HOLD FOR SELECT query FROM pg_stat_activity"
+            })
+    void demotionEndsACursorThatNeededASuperuser(String declaration) throws IOException {
+        client.queryRows("ALTER ROLE analyst SUPERUSER");
+        analyst.queryRows(declaration);
+        client.queryRows("ALTER ROLE analyst NOSUPERUSER");
+        assertThat(analyst.queryError("FETCH 1 c")).startsWith(DENIED);
+    }
+
+    @Test
+    void cursorOfADemotedSuperuserCannotSignalOtherRoles() throws IOException {
+        client.queryRows("ALTER ROLE analyst SUPERUSER");
+        analyst.queryRows("""
+                BEGIN; DECLARE c CURSOR FOR
+                SELECT pg_cancel_backend(CASE WHEN n = 5000000 THEN %d END) FROM generate_series(1, 5000000) n""".formatted(client.getProcessId()));
+        client.queryRows("ALTER ROLE analyst NOSUPERUSER");
+        assertThat(analyst.queryError("MOVE ALL c")).startsWith(DENIED);
     }
 
     @Test

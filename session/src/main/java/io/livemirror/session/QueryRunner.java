@@ -14,6 +14,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.security.Privileges;
 import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Settings;
@@ -115,13 +116,10 @@ final class QueryRunner {
     }
 
     private Runnable createAccessCheck(Plan plan) {
-        RoleDefinition role = state.getCurrentRole();
-        Consumer<RoleDefinition> check =
-                Privileges.createRecheck(plan.catalog, plan.query.reads(), state.service::getCatalog);
-        return () -> {
-            state.confirmRights();
-            check.accept(state.getRole(role));
-        };
+        Authorization authorization = state.getAuthorization();
+        Consumer<RoleDefinition> check = Privileges.createRecheck(
+                authorization.currentRole(), plan.catalog, plan.query.reads(), state.service::getCatalog);
+        return () -> check.accept(state.reauthorizeRole(authorization));
     }
 
     private RowSource runWithRestarts(Supplier<RowSource> execution) {

@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Setting;
 import io.livemirror.definition.setting.Settings;
@@ -58,21 +59,27 @@ final class SessionState {
 
     /** Returns the role whose rights apply. They are read anew each time, so a REVOKE affects open sessions. */
     RoleDefinition getCurrentRole() {
-        return resolveRole(settings.getValue(Settings.ROLE));
+        return getAuthorization().currentRole();
+    }
+
+    Authorization getAuthorization() {
+        return authorizeRole(settings.getValue(Settings.ROLE));
     }
 
     void confirmRights() {
-        service.confirmRights(getCurrentRole());
+        confirmRights(getAuthorization());
     }
 
-    /** Returns the newest definition of a role that an open result was authorized for. */
-    RoleDefinition getRole(RoleDefinition earlier) {
-        RoleDefinition role = getRoleCatalog().roles().get(earlier.id());
-        if (role == null) {
-            throw new LivemirrorException(
-                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"" + earlier.name() + "\" was dropped");
-        }
-        return role;
+    private void confirmRights(Authorization authorization) {
+        service.confirmRights(authorization.sessionRole());
+        service.confirmRights(authorization.currentRole());
+    }
+
+    /** Returns the newest definition of the role whose rights apply to an open result, whatever SET ROLE has run since. */
+    RoleDefinition reauthorizeRole(Authorization earlier) {
+        confirmRights(earlier.reloadRoles(getRoleCatalog()));
+        // The confirmation can have loaded a newer catalog.
+        return earlier.reloadRoles(getRoleCatalog()).currentRole();
     }
 
     /** Returns the setting's value as SHOW prints it, or null if there is no such setting. */
@@ -115,7 +122,7 @@ final class SessionState {
             settings.setValue(Settings.ROLE, NO_ROLE, isLocal);
         } else {
             if (setting.equals(Settings.ROLE) && text != null) {
-                resolveRole(text);
+                authorizeRole(text);
             }
             settings.setValue(setting, text, isLocal);
         }
@@ -147,7 +154,7 @@ final class SessionState {
     }
 
     /** Only a superuser's rights come from its uncommitted catalog, in which any other role could outlast a REVOKE. */
-    private Catalog getRoleCatalog() {
+    Catalog getRoleCatalog() {
         Catalog committed = service.environment.catalogService().getCatalog();
         RoleDefinition sessionRole = committed.roles().get(sessionRoleId);
         return sessionRole != null && sessionRole.administrator() ? transaction.getNewestCatalog() : committed;
@@ -157,7 +164,7 @@ final class SessionState {
         return roleName.equals(NO_ROLE) ? catalog.roles().get(sessionRoleId) : catalog.findRole(roleName);
     }
 
-    private RoleDefinition resolveRole(String roleName) {
+    private Authorization authorizeRole(String roleName) {
         Catalog catalog = getRoleCatalog();
         RoleDefinition sessionRole = catalog.roles().get(sessionRoleId);
         if (sessionRole == null) {
@@ -169,10 +176,6 @@ final class SessionState {
         if (role == null) {
             throw new LivemirrorException(SqlState.INVALID_PARAMETER_VALUE, "role \"" + roleName + "\" does not exist");
         }
-        if (role.id() != sessionRoleId && !sessionRole.administrator()) {
-            throw new LivemirrorException(
-                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + roleName + "\"");
-        }
-        return role;
+        return new Authorization(sessionRole, role);
     }
 }

@@ -8,6 +8,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.relation.MetadataCache;
+import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.security.Privileges;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.expression.EvaluationContext;
@@ -31,6 +32,7 @@ final class StatementContext implements EvaluationContext, CatalogSession {
     private final SessionState state;
     private final Catalog catalog;
     private final List<Literal> parameters;
+    private final Authorization authorization;
     private final RoleDefinition role;
     private final ZoneId timeZone;
     private final long transactionMicros;
@@ -42,7 +44,8 @@ final class StatementContext implements EvaluationContext, CatalogSession {
         this.state = state;
         this.catalog = catalog;
         this.parameters = parameters;
-        this.role = state.getCurrentRole();
+        this.authorization = state.getAuthorization();
+        this.role = authorization.currentRole();
         this.timeZone = state.getTimeZone();
         this.transactionMicros = state.transaction.getStartMicros();
         this.statementMicros = state.activity.getStartMicros();
@@ -177,11 +180,14 @@ final class StatementContext implements EvaluationContext, CatalogSession {
 
     @Override
     public boolean signalSession(int processId, boolean terminatesSession, @Nullable Long statementStartMicros) {
+        // A cursor or a long query gets here long after its start.
+        RoleDefinition sender =
+                authorization.reloadRoles(state.getRoleCatalog()).currentRole();
         SessionSignal signal = new SessionSignal(
                 processId,
                 null,
-                role.administrator() ? null : role.name(),
-                role.administrator() ? null : role.id(),
+                sender.administrator() ? null : sender.name(),
+                sender.administrator() ? null : sender.id(),
                 terminatesSession,
                 statementStartMicros);
         SessionSignal.Result result = state.service.statusExchange.sendSignal(signal);

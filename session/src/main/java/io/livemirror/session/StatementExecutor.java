@@ -209,7 +209,7 @@ final class StatementExecutor {
                 .compileStatement(
                         statement,
                         catalog,
-                        state.getCurrentRole(),
+                        state.getAuthorization(),
                         state.getSearchPath(),
                         new StatementContext(state, catalog, List.of()));
         state.transaction.addDefinition(change, state::sendNotice);

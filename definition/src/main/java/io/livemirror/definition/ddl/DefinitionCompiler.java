@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.definition.security.Authorization;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.DefinitionStatement.ActivateSource;
@@ -39,14 +40,20 @@ public final class DefinitionCompiler {
     public CatalogChange compileStatement(
             DefinitionStatement statement,
             Catalog catalog,
-            RoleDefinition role,
+            Authorization authorization,
             SearchPath searchPath,
             EvaluationContext context) {
+        RoleDefinition role = authorization.currentRole();
         requirePermission(statement, role);
         CatalogChange change = translateStatement(statement, catalog, role, searchPath, context);
         CatalogChange.Edit edit = (editor, notices) -> {
-            // The role can lose its rights, or be dropped, between the statement and the commit.
-            requirePermission(statement, editor.getCatalog().roles().get(role.id()));
+            // Either role can lose its rights, or be dropped, between the statement and the commit.
+            Catalog current = editor.getCatalog();
+            requirePermission(
+                    statement,
+                    authorization.hasDroppedRole(current)
+                            ? null
+                            : authorization.reloadRoles(current).currentRole());
             change.edit().apply(editor, notices);
             if (requiresPassword && !RoleStatements.hasAdministratorWithPassword(editor.getCatalog())) {
                 throw new LivemirrorException(

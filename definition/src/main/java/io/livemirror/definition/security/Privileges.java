@@ -44,10 +44,10 @@ public final class Privileges {
 
     /**
      * Returns the check for continuing a result that was planned in {@code catalog}, which it does not retain. Dropping a
-     * relation or a column removes its grants, but revokes nothing.
+     * relation or a column removes its grants, but revokes nothing. System tables have shown a superuser what others cannot see.
      */
     public static Consumer<RoleDefinition> createRecheck(
-            Catalog catalog, List<RelationRead> reads, Supplier<Catalog> newestCatalog) {
+            RoleDefinition reader, Catalog catalog, List<RelationRead> reads, Supplier<Catalog> newestCatalog) {
         List<BiConsumer<RoleDefinition, Catalog>> checks = new ArrayList<>();
         for (RelationRead read : reads) {
             if (!read.isThroughView() && read.relation() instanceof Relation.View view) {
@@ -66,6 +66,12 @@ public final class Privileges {
                                 table.schema(),
                                 read,
                                 id -> current.schema().findColumnIndex(id) >= 0);
+                    }
+                });
+            } else if (reader.administrator() && read.relation() instanceof Relation.VirtualTable table) {
+                checks.add((role, _) -> {
+                    if (!role.administrator()) {
+                        throw createDenial("a superuser's rows of table " + table.name());
                     }
                 });
             }
