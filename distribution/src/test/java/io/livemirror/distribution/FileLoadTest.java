@@ -117,20 +117,27 @@ class FileLoadTest {
 
     @Test
     void nullOptionNamesTheTextOfNull() throws Exception {
-        Commands.runLivemirror(
-                        "source",
-                        "load",
-                        "--servers",
-                        cluster.getIngestAddresses().getFirst(),
-                        "--source",
-                        "shard",
-                        "--table",
-                        "item",
-                        "--null",
-                        "\\N",
-                        writeFile("null.csv", "id,note\n1,\\N\n2,\"\\N\"\n3,\n").toString())
+        load(List.of("--null", "\\N"), writeFile("null.csv", "id,note\n1,\\N\n2,\"\\N\"\n3,\n"))
                 .requireSuccess();
         waitForRows("SELECT id, note FROM item ORDER BY id", "1|null", "2|\\N", "3|");
+    }
+
+    @Test
+    void blankRowIsLoadedOnlyIfItIsMarkedAsData() throws Exception {
+        cluster.execute("DROP TABLE item; CREATE TABLE item (code text PRIMARY KEY, note text)");
+        List<String> options = List.of("--null", "NULL");
+        for (String suffix : List.of("", "\r\n", "\r\nb,c\r\n")) {
+            assertThat(load(options, writeFile("single.csv", "code,note\r\na,\"x\ny\"\r\n\r\n," + suffix))
+                            .requireFailure())
+                    .contains("single.csv", "line 5", "blank row");
+        }
+        assertThat(load(writeFile("spaces.csv", "code,note\n , \n")).requireFailure())
+                .contains("line 2", "blank row");
+        load(options, writeFile("quoted.csv", "code,note\n,\na,NULL\n,\n,,\n\"\","))
+                .requireSuccess();
+        waitForRows("TABLE item ORDER BY code", "|", "a|null");
+        load(options, writeFile("null.csv", "code,note\n,NULL\n")).requireSuccess();
+        waitForRows("TABLE item", "|null");
     }
 
     @Test
@@ -278,6 +285,10 @@ class FileLoadTest {
     }
 
     private static CommandResult load(Path... files) throws IOException {
+        return load(List.of(), files);
+    }
+
+    private static CommandResult load(List<String> options, Path... files) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(
                 "source",
                 "load",
@@ -287,6 +298,7 @@ class FileLoadTest {
                 "shard",
                 "--table",
                 "item"));
+        arguments.addAll(options);
         List.of(files).forEach(file -> arguments.add(file.toString()));
         return Commands.runLivemirror(arguments.toArray(String[]::new));
     }

@@ -9,6 +9,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.LineNumberReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -45,6 +46,9 @@ final class CsvFileReader implements RowFileReader {
     private final boolean hasNullText;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
+    /** A second reader of the file, because the parser does not report quotes. It advances only for blank rows. */
+    private final LineNumberReader rawLines;
+
     private int columnCount = Integer.MAX_VALUE;
     private boolean hasSeenDecimalComma;
     private @Nullable String thousandsPointText;
@@ -77,6 +81,7 @@ final class CsvFileReader implements RowFileReader {
                 .get();
         parser = format.parse(openText(file));
         records = parser.iterator();
+        rawLines = new LineNumberReader(openText(file));
         if (hasDelimiterLine) {
             readRow();
         }
@@ -128,6 +133,15 @@ final class CsvFileReader implements RowFileReader {
     }
 
     @Override
+    public boolean hasOnlySeparators() throws IOException {
+        String line;
+        do {
+            line = rawLines.readLine();
+        } while (line != null && rawLines.getLineNumber() < parser.getCurrentLineNumber());
+        return line != null && line.replace(delimiter, ' ').isBlank();
+    }
+
+    @Override
     public List<String> readColumnNames() throws IOException {
         @Nullable String[] header = readRow();
         if (header == null) {
@@ -164,7 +178,9 @@ final class CsvFileReader implements RowFileReader {
 
     @Override
     public void close() throws IOException {
-        parser.close();
+        try (rawLines) {
+            parser.close();
+        }
     }
 
     private static BufferedReader openText(Path file) throws IOException {

@@ -16,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
@@ -194,8 +196,14 @@ public final class FileLoader {
         return columnIndexes;
     }
 
+    /**
+     * A line of only separators can be an unused row of a spreadsheet, or valid empty strings as COPY writes them. Its repetition
+     * shows the former, because a key is unique; otherwise it is refused.
+     */
     private void readRows(RowFileReader reader, int[] columnIndexes, RowConsumer consumer) throws IOException {
         ChangeRow row = new ChangeRow(table);
+        Set<ByteBuffer> blankKeys = new HashSet<>();
+        Map<ByteBuffer, String> ambiguousPositions = new LinkedHashMap<>();
         for (@Nullable String[] values = reader.readRow(); values != null; values = reader.readRow()) {
             try {
                 if (values.length != columnIndexes.length) {
@@ -204,12 +212,28 @@ public final class FileLoader {
                             "its field count is %d, and the header's is %d"
                                     .formatted(values.length, columnIndexes.length));
                 }
-                if (trySetValues(reader, row, columnIndexes, values)) {
+                if (!trySetValues(reader, row, columnIndexes, values)) {
+                    continue;
+                }
+                if (reader.isBlankRow(values) && reader.hasOnlySeparators()) {
+                    ByteBuffer key = ByteBuffer.wrap(row.encodeKey());
+                    if (blankKeys.add(key)) {
+                        ambiguousPositions.put(key, reader.describePosition());
+                    } else {
+                        ambiguousPositions.remove(key);
+                    }
+                } else {
                     consumer.acceptRow(row);
                 }
             } catch (LivemirrorException exception) {
                 throw addContext(reader.describePosition(), exception);
             }
+        }
+        if (!ambiguousPositions.isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.BAD_COPY_FILE_FORMAT,
+                    ambiguousPositions.values().iterator().next()
+                            + ": the blank row could be unused or a row of blank strings; delete it, or put its key in quotes");
         }
     }
 

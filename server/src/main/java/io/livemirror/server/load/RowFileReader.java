@@ -14,8 +14,13 @@ interface RowFileReader extends Closeable {
     /** Receives the type of the column into which each field is loaded, before {@link #readRow}. */
     default void setTargetTypes(List<DataType> types) {}
 
-    /** Returns whether {@code values} may be an unused row of a spreadsheet. It is a row only if its values are valid. */
+    /** Returns whether {@code values} may be an unused row of a spreadsheet. */
     default boolean isBlankRow(@Nullable String[] values) {
+        return false;
+    }
+
+    /** Returns whether the last row, whose values are blank, has neither a quote nor a null's text to mark it as data. */
+    default boolean hasOnlySeparators() throws IOException {
         return false;
     }
 
