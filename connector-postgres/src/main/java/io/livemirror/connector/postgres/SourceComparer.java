@@ -41,19 +41,17 @@ public final class SourceComparer {
     private final SourceConnection mirror;
     private final String sourceName;
 
-    public SourceComparer(SourceConnection source, SourceConnection mirror, String sourceName) throws SQLException {
+    public SourceComparer(SourceConnection source, SourceConnection mirror, String sourceName) {
         this.source = source;
         this.mirror = mirror;
         this.sourceName = sourceName;
-        mirror.execute("SET TimeZone = 'UTC'; SET max_staleness = off; SET excluded_sources = ''");
-        mirror.queryText(
-                "SELECT set_config('snapshot_sources', ?, false), set_config('reference_sources', 'off', false)",
-                sourceName);
     }
 
     /** Returns null if the mirror leaves the table out. It can have other names for the table and its columns. */
     public @Nullable Result compareTable(PublishedTable table) throws SQLException {
+        beginMirrorTransaction("READ COMMITTED", "SELECT snapshot_timestamp()");
         Target target = findTarget(table);
+        mirror.execute("COMMIT");
         if (target == null) {
             return null;
         }
@@ -102,11 +100,8 @@ public final class SourceComparer {
         }
     }
 
+    /** The names are complete once the mirror has passed the present. */
     private @Nullable Target findTarget(PublishedTable table) throws SQLException {
-        // The names are complete once the mirror has passed the present.
-        mirror.execute("SET min_snapshot_timestamp = '%s'; SET statement_timeout = '1min'"
-                .formatted(source.queryText("SELECT clock_timestamp()::text")));
-        mirror.execute("SELECT snapshot_timestamp(); SET statement_timeout = 0");
         List<Target> targets = mirror.queryRows(
                 "SELECT schema_name, table_name, published_column_names, mirrored_column_names FROM system.tables WHERE source_name = ? AND published_name = ?",
                 row -> {
@@ -135,10 +130,16 @@ public final class SourceComparer {
     private void beginSnapshots(PublishedTable table, String mirrorQuery) throws SQLException {
         source.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lc_monetary TO DEFAULT; LOCK "
                 + table.formatRelation() + " IN ACCESS SHARE MODE");
+        beginMirrorTransaction("REPEATABLE READ", mirrorQuery + " LIMIT 1");
+    }
+
+    /** Waits until the mirror has passed the source's present. The settings are local, because a pooler can share the session. */
+    private void beginMirrorTransaction(String isolationLevel, String firstQuery) throws SQLException {
         String timestamp = source.queryText("SELECT clock_timestamp()::text");
-        mirror.execute(
-                "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL min_snapshot_timestamp = '%s'; SET LOCAL statement_timeout = '1min'; %s LIMIT 1; SET LOCAL statement_timeout = 0"
-                        .formatted(timestamp, mirrorQuery));
+        mirror.execute("""
+                BEGIN ISOLATION LEVEL %s; SET LOCAL TimeZone = 'UTC'; SET LOCAL max_staleness = off; SET LOCAL excluded_sources = '';
+                SET LOCAL snapshot_sources = %s; SET LOCAL reference_sources = off; SET LOCAL min_snapshot_timestamp = '%s';
+                SET LOCAL statement_timeout = '1min'; %s; SET LOCAL statement_timeout = 0""".formatted(isolationLevel, SourceConnection.quoteLiteral(sourceName), timestamp, firstQuery));
     }
 
     /** Reads the query's rows as COPY lines whose first fields are the key, and ends the transaction. */

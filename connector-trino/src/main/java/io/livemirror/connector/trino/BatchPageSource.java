@@ -125,7 +125,7 @@ final class BatchPageSource implements ConnectorPageSource {
 
     private CopyOut startCopy() throws SQLException {
         connection = client.openConnection(split.replicaAddresses());
-        connection.applySettings(split.settings());
+        connection.beginTransaction("READ COMMITTED", split.settings());
         CopyOut started = connection.startCopy("COPY (" + scan.formatQuery(columns) + ") TO STDOUT (FORMAT batches)");
         List<DataType> types = BatchStream.decodeHeader(Objects.requireNonNull(started.readFromCopy(), "header"));
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {

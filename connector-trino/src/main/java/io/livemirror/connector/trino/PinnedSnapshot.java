@@ -38,14 +38,14 @@ final class PinnedSnapshot implements AutoCloseable {
 
     private PinnedSnapshot(SqlConnection connection, ConnectorSession session) {
         this.connection = connection;
-        Map<String, String> settings = new HashMap<>(Map.of("idle_in_transaction_session_timeout", "0"));
+        Map<String, String> settings = new HashMap<>();
         for (PropertyMetadata<?> property : SESSION_PROPERTIES) {
             String value = session.getProperty(property.getName(), String.class);
             if (value != null) {
                 settings.put(property.getName(), value);
             }
         }
-        connection.applySettings(settings);
+        connection.beginTransaction("READ COMMITTED", settings);
         excludedSources = connection.queryText("SHOW excluded_sources");
         String requestedSources = connection.queryText("SHOW snapshot_sources");
         sources = listSources(splitNames(requestedSources), splitNames(excludedSources));
@@ -53,8 +53,9 @@ final class PinnedSnapshot implements AutoCloseable {
         selectedSources = sources.isEmpty()
                 ? requestedSources
                 : sources.stream().map(Source::name).collect(Collectors.joining(","));
-        connection.applySettings(Map.of("snapshot_sources", selectedSources));
-        connection.executeStatement("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        connection.executeStatement("COMMIT");
+        settings.put("snapshot_sources", selectedSources);
+        connection.beginTransaction("REPEATABLE READ", settings);
         timestamp = connection.queryText("SELECT snapshot_timestamp()::text");
         referenceTableNames = connection.queryRows(
                 "SELECT schema_name, table_name FROM system.reference_tables",

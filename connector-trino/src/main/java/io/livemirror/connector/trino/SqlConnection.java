@@ -41,10 +41,13 @@ final class SqlConnection implements AutoCloseable {
         return queryRows(sql, row -> row.getString(1)).getFirst();
     }
 
-    void applySettings(Map<String, String> settings) {
+    /** The settings end with the transaction, because a pooler can give the session to another client. */
+    void beginTransaction(String isolationLevel, Map<String, String> settings) {
+        String begin = "BEGIN ISOLATION LEVEL %s READ ONLY; SET LOCAL idle_in_transaction_session_timeout = 0; "
+                .formatted(isolationLevel);
         executeStatement(settings.entrySet().stream()
-                .map(setting -> "SET " + setting.getKey() + " = " + SqlText.quoteLiteral(setting.getValue()))
-                .collect(Collectors.joining("; ")));
+                .map(setting -> "SET LOCAL " + setting.getKey() + " = " + SqlText.quoteLiteral(setting.getValue()))
+                .collect(Collectors.joining("; ", begin, "")));
     }
 
     void executeStatement(String sql) {

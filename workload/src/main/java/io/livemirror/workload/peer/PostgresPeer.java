@@ -1,5 +1,7 @@
 package io.livemirror.workload.peer;
 
+import io.livemirror.connector.postgres.source.PoolerCheck;
+import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
@@ -42,6 +44,12 @@ public final class PostgresPeer implements Peer {
     @Override
     public Connection openConnection() throws SQLException {
         Connection connection = DriverManager.getConnection(url);
+        try {
+            PoolerCheck.requireDedicatedSession(new SourceConnection(connection));
+        } catch (SQLException exception) {
+            connection.close();
+            throw exception;
+        }
         // Without the planner settings, a cached generic plan may hash-join a whole table with each small batch.
         ResultReader.executeStatements(
                 connection,

@@ -39,6 +39,11 @@ public final class SourceConnection implements AutoCloseable {
         return connection.getMetaData().getDatabaseMajorVersion();
     }
 
+    /** Returns the process id that the login reported for cancel requests. */
+    int getCancelProcessId() throws SQLException {
+        return connection.unwrap(BaseConnection.class).getBackendPID();
+    }
+
     /** {@code seconds} is 0 for no timeout. */
     void setSocketTimeout(int seconds) throws SQLException {
         connection.setNetworkTimeout(Runnable::run, seconds * 1000);

@@ -90,6 +90,8 @@ public final class SourceServer {
         hosts = List.of(matcher.group(3).split(",", -1));
         encodedDatabase = database.replace("+", "%2B");
         properties.setProperty("ApplicationName", "livemirror");
+        // The driver then puts its settings in the startup packet, and runs no SET before the check for a pooler.
+        properties.setProperty("assumeMinServerVersion", "10");
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("loginTimeout", Integer.toString(SETUP_TIMEOUT_SECONDS));
         properties.setProperty("socketTimeout", Integer.toString(SETUP_TIMEOUT_SECONDS));
@@ -138,11 +140,11 @@ public final class SourceServer {
             all.setProperty("replication", "database");
             all.setProperty("allowEncodingChanges", "true");
             all.setProperty("preferQueryMode", "simple");
-            all.setProperty("assumeMinServerVersion", "10");
         }
         SourceConnection source = new SourceConnection(
                 tls.openConnection(new Driver(), "jdbc:postgresql://" + host + "/" + encodedDatabase, all));
         try {
+            PoolerCheck.requireDedicatedSession(source);
             source.execute(SESSION_SETTINGS
                     + (source.getMajorVersion() >= 17 ? "; SET transaction_timeout = 0; " : "; ")
                     + purpose.settings);
