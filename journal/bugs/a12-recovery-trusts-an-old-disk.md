@@ -30,7 +30,7 @@ evidence: a leader with an absent voter records its commit position in the objec
 The first record follows within 50 ms, and the interval grows to 5 s in four minutes. With current disks no record is ahead of the logs, so this refuses nothing that is safe.
 `RecoveryEvidenceTest.firewallThatRejectsConnectionsDoesNotProveThatTheOthersHaveStopped` tests it.
 
-**What remains.** Behind such a firewall, a copy still passes if it was taken after the last record, or the leader had no object store. And the witness can lack the last
+**What remained,** until [J9](j9-refused-connection-counts-as-an-ended-process.md). Behind such a firewall, a copy still passes if it was taken after the last record, or the leader had no object store. And the witness can lack the last
 milliseconds before the process ended. So whenever a restarted member is involved, the message still says that nothing is lost only if its disk is current.
 
 **Test.** `RecoveryEvidenceTest.restartedMembersDoNotProveThatAStoppedOneHasNothingMore` and `memberThatWasCutOffDoesNotProveThatARestartedOneHasItsDisk`. Two tests of the longest log ran the

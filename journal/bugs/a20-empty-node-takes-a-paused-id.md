@@ -18,6 +18,8 @@ the silent members of one of its sources are a majority, and so may have the onl
 The record of another machine or container counts like an unreachable address (`closedLoopbackPortDoesNotFreeTheIdOfANodeOnAnotherMachine`). The remedy is to delete the record,
 because `cluster start` cannot choose other ids.
 
+[J9](j9-refused-connection-counts-as-an-ended-process.md) has replaced the rules for unreachable and loopback addresses.
+
 **Rejected.** Refusing whenever the old address is unreachable would forbid replacing a dead machine under its id.
 
 **Test.** `NodeRegistrationTest.idOfASilentNodeIsFreeOnlyOnceItsPortIsClosed`.

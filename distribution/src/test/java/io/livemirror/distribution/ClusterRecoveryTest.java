@@ -181,6 +181,25 @@ class ClusterRecoveryTest {
         assertAllRows();
     }
 
+    @Test
+    @Order(8)
+    void onlyASilentNodeIsFencedAndItCanRejoin() throws Exception {
+        String[] command = {
+            "admin",
+            "replace-node",
+            "3",
+            "--server",
+            "127.0.0.1:" + cluster.getNode(1).httpPort()
+        };
+        assertThat(Commands.runLivemirror(command).requireFailure()).contains("node 3 is running");
+
+        cluster.getProcesses().killNode(3);
+        assertThat(Commands.runLivemirror(command).requireSuccess()).contains("the disk of node 3 is fenced");
+        sendTransactions("parcel", 1);
+        cluster.startStoppedNodes();
+        assertAllRows();
+    }
+
     /** Waits until every node holds the log and is ready, and checks the rows. */
     private void assertAllRows() throws Exception {
         for (NodeStatus node : cluster.getProcesses().getStatus()) {

@@ -67,6 +67,16 @@ public record ClusterIdentity(
         return new ClusterIdentity(incarnationId, storeLocations, newDisks, versionIds, restorePending, senderFenceId);
     }
 
+    /** Fences the disk of {@code nodeId}. A process that still runs on it stops when it finds that it is no longer registered. */
+    public ClusterIdentity withLostDisk(int nodeId, int nextSourceId) {
+        return withDisk(nodeId, new NodeDisk(NodeDisk.LOST_ID, nextSourceId));
+    }
+
+    public boolean hasLostDisk(int nodeId) {
+        NodeDisk disk = disks.get(nodeId);
+        return disk != null && disk.id().equals(NodeDisk.LOST_ID);
+    }
+
     public ClusterIdentity withRestorePending(boolean isPending) {
         return new ClusterIdentity(incarnationId, storeLocations, disks, versionIds, isPending, senderFenceId);
     }

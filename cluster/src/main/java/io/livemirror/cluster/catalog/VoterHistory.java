@@ -1,6 +1,5 @@
 package io.livemirror.cluster.catalog;
 
-import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -63,10 +62,8 @@ final class VoterHistory {
     /** Omits the nodes that the operator has declared lost. */
     private Set<Integer> listOutdatedIds(VoterSet set, Set<Integer> currentIds) {
         Set<Integer> nodeIds = exchange.listOutdatedNodeIds(set.voterIds, set.endVersion);
-        nodeIds.removeIf(nodeId -> {
-            NodeDisk disk = catalog.identity().disks().get(nodeId);
-            return currentIds.contains(nodeId) || (disk != null && disk.id().equals(NodeDisk.LOST_ID));
-        });
+        nodeIds.removeIf(
+                nodeId -> currentIds.contains(nodeId) || catalog.identity().hasLostDisk(nodeId));
         return nodeIds;
     }
 }

@@ -1,5 +1,7 @@
 package io.livemirror.cluster.identity;
 
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
 import io.livemirror.cluster.catalog.NodeDefinition;
 
 /**
@@ -8,4 +10,10 @@ import io.livemirror.cluster.catalog.NodeDefinition;
  * @param diskId changes when the data directory is erased or copied
  * @param hasLog whether the data directory has a write-ahead log
  */
-public record NodeIdentity(NodeDefinition node, String diskId, boolean hasLog, StoreLocation storeLocation) {}
+public record NodeIdentity(NodeDefinition node, String diskId, boolean hasLog, StoreLocation storeLocation) {
+    /** Earlier releases registered no disks. */
+    boolean hasRegisteredDisk(Catalog catalog) {
+        NodeDisk disk = catalog.identity().disks().get(node.id());
+        return disk == null ? hasLog : disk.id().equals(diskId);
+    }
+}

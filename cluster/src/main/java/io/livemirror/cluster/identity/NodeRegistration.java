@@ -13,10 +13,6 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,15 +36,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeRegistration implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeRegistration.class);
-    /** A node that has the registered address is almost always the registered machine with a new disk. */
-    private static final Duration SAME_ADDRESS_PROBE_TIMEOUT = Duration.ofSeconds(3);
-
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(8);
+    static final Duration PROBE_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration READER_PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final int POLLS_PER_CATALOG_CHECK = 20;
-    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
-    /** Allows for a forwarder's retries, and is below the 10 s after which a node ends a TLS handshake. */
-    private static final int CLOSE_TIMEOUT_MILLIS = 5000;
+    private static final int STOP_RECORD_TIMEOUT_MILLIS = 2000;
 
     private final CatalogService catalogs;
     private final StoreProbe probe;
@@ -59,13 +51,17 @@ public final class NodeRegistration implements AutoCloseable {
     private final String storeName;
     private final String rollbackId;
     private final Duration probeTimeout;
-    private final boolean hasLoopbackAddress;
-    private boolean isRegistered;
+    private final NodeTakeover takeover;
+    private final ProcessRecords processRecords;
+    private volatile @Nullable String startRecord;
+    /** Is false on a replaced disk until this process has been ready once. */
+    private volatile boolean hasCompleteLogs;
+
     private String answeredRequest = "";
     private String previousFailure = "";
     private long pollCount;
 
-    /** Refuses a node id that a running process has, and starts a new incarnation if the object store is a copy. */
+    /** Starts a new incarnation if the object store is a copy. */
     public NodeRegistration(CatalogService catalogs, ObjectStore objectStore, NodeIdentity identity)
             throws IOException {
         this(catalogs, objectStore, identity, PROBE_TIMEOUT);
@@ -79,13 +75,13 @@ public final class NodeRegistration implements AutoCloseable {
         this.identity = identity;
         probe = new StoreProbe(objectStore);
         nodeId = identity.node().id();
-        hasLoopbackAddress = isLoopback(identity.node());
+        takeover = new NodeTakeover(catalogs, probe, identity, probeTimeout);
+        processRecords = new ProcessRecords(objectStore, nodeId);
         rollbackId = probe.readRollbackId();
         separateFromOriginal();
         if (!probe.readRollbackId().isEmpty()) {
             probe.deleteRollback();
         }
-        checkNodeIdIsFree();
         incarnationId = catalogs.getCatalog().identity().incarnationId();
     }
 
@@ -118,13 +114,31 @@ public final class NodeRegistration implements AutoCloseable {
         }
     }
 
-    /** Adds the node to the catalog. {@code fatalErrorHandler} must stop the process. */
+    /** Returns why this node cannot take its id yet, or null if it can. Throws if a running process has the id. */
+    public @Nullable String findWaitReason() throws IOException {
+        return takeover.findWaitReason();
+    }
+
+    /** Adds the node to the catalog, once there is no reason to wait. {@code fatalErrorHandler} must stop the process. */
     public void registerNode(Consumer<Throwable> fatalErrorHandler) throws IOException {
         claimNodeId();
-        isRegistered = true;
         long intervalMillis = StoreProbe.POLL_INTERVAL.toMillis();
         var _ = executor.scheduleWithFixedDelay(
                 () -> pollStore(fatalErrorHandler), 0, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Polls {@code readiness} until this node has caught up, from when it counts as a copy in another node's takeover. */
+    public void watchReadiness(BooleanSupplier readiness) {
+        Thread.startVirtualThread(() -> {
+            while (!hasCompleteLogs && !executor.isShutdown()) {
+                try {
+                    hasCompleteLogs = readiness.getAsBoolean();
+                } catch (RuntimeException e) {
+                    LOGGER.debug("Cannot check the readiness: {}", e.toString());
+                }
+                LockSupport.parkNanos(StoreProbe.POLL_INTERVAL.toNanos());
+            }
+        });
     }
 
     /** Returns those of {@code nodeIds} that answer two probes, and so have read the stored catalog between them. */
@@ -139,14 +153,17 @@ public final class NodeRegistration implements AutoCloseable {
 
     void claimNodeId() throws IOException {
         boolean wasDrained = probe.hasDrain(nodeId);
-        catalogs.update(editor -> putNode(editor, wasDrained));
+        Catalog catalog = catalogs.update(editor -> {
+            takeover.checkIdIsStillFree(editor.getCatalog());
+            putNode(editor, wasDrained);
+        });
+        hasCompleteLogs = catalog.sources().keySet().stream()
+                .noneMatch(sourceId -> catalog.identity().hasReplacedDisk(nodeId, sourceId));
         if (wasDrained) {
             probe.deleteDrain(nodeId);
         }
         probe.deleteHeldCatalog(nodeId);
-        if (hasLoopbackAddress) {
-            probe.writeProcess(nodeId, NetworkStack.readLocal());
-        }
+        recordProcessStart();
         StoreLocation.Mount mount = identity.storeLocation().findMount();
         if (mount != null) {
             probe.writeMount(nodeId, incarnationId, mount);
@@ -155,21 +172,27 @@ public final class NodeRegistration implements AutoCloseable {
 
     @Override
     public void close() {
-        if (isRegistered && hasLoopbackAddress && !executor.isShutdown()) {
-            CompletableFuture.runAsync(this::deleteProcessRecord, executor)
-                    .completeOnTimeout(null, CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        String record = startRecord;
+        if (record != null && !executor.isShutdown()) {
+            CompletableFuture.runAsync(() -> recordProcessStop(record), executor)
+                    .completeOnTimeout(null, STOP_RECORD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                     .join();
         }
         executor.shutdown();
     }
 
-    private void deleteProcessRecord() {
+    /** Below feature level 3, a later process of an earlier release would leave the record unchanged. */
+    private void recordProcessStart() throws IOException {
+        if (startRecord == null && catalogs.getCatalog().features().hasLevel3()) {
+            startRecord = processRecords.recordStart(identity.diskId());
+        }
+    }
+
+    private void recordProcessStop(String record) {
         try {
-            // After a takeover, the record is another process's.
-            checkRegistration(catalogs.getCatalog());
-            probe.deleteProcess(nodeId);
+            processRecords.recordStop(record);
         } catch (IOException | RuntimeException e) {
-            LOGGER.debug("Keeping key={}: {}", StoreProbe.formatProcessKey(nodeId), e.toString());
+            LOGGER.debug("Cannot record the stop of node {}: {}", nodeId, e.toString());
         }
     }
 
@@ -178,7 +201,7 @@ public final class NodeRegistration implements AutoCloseable {
         String evidence = findEvidenceOfCopy(catalog);
         String copyId = catalog.identity().incarnationId() + " " + storeName;
         StoreProbe.Arrival arrival =
-                new StoreProbe.Arrival(copyId, evidence == null ? rollbackId : "", hasRegisteredDisk(catalog));
+                new StoreProbe.Arrival(copyId, evidence == null ? rollbackId : "", identity.hasRegisteredDisk(catalog));
         if (evidence == null) {
             // A copy that was put back in place keeps its name and its incarnation.
             if (!rollbackId.isEmpty()) {
@@ -297,7 +320,7 @@ public final class NodeRegistration implements AutoCloseable {
         if (!mount.device().equals(previous.device())
                 && registered != null
                 && !hasAddress(registered)
-                && hasRegisteredDisk(catalog)) {
+                && identity.hasRegisteredDisk(catalog)) {
             return "node %d had it on another device, at %s:%d"
                     .formatted(nodeId, registered.host(), registered.sqlPort());
         }
@@ -361,7 +384,7 @@ public final class NodeRegistration implements AutoCloseable {
         return registered == null || !hasAddress(registered)
                 ? List.of()
                 : catalog.nodes().values().stream()
-                        .filter(peer -> nodeIds.contains(peer.id()) && acceptsConnection(peer))
+                        .filter(peer -> nodeIds.contains(peer.id()) && PeerPorts.acceptsConnection(peer))
                         .map(NodeDefinition::id)
                         .toList();
     }
@@ -371,111 +394,17 @@ public final class NodeRegistration implements AutoCloseable {
                 && registered.peerPort() == identity.node().peerPort();
     }
 
-    private void checkNodeIdIsFree() throws IOException {
-        Catalog catalog = catalogs.getCatalog();
-        NodeDefinition registered = catalog.nodes().get(nodeId);
-        if (registered == null || hasRegisteredDisk(catalog)) {
-            return;
-        }
-        boolean isSameAddress = registered.withDraining(false).equals(identity.node());
-        boolean isAnswering =
-                probe.isAnyNodeRunning(List.of(nodeId), isSameAddress ? SAME_ADDRESS_PROBE_TIMEOUT : probeTimeout);
-        if (isAnswering || acceptsConnection(registered)) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_IN_USE,
-                    ("object_store belongs to a cluster whose node %d is running at %s:%d%s. To add a node to it, choose"
-                                    + " another node_id. A second cluster needs its own object_store")
-                            .formatted(
-                                    nodeId,
-                                    registered.host(),
-                                    registered.sqlPort(),
-                                    isAnswering ? "" : ", although it may be paused; stop it to replace it"));
-        }
-        if (!hasAddress(registered) && isUnreachable(registered) && mayHaveOnlyCopy(catalog)) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_IN_USE,
-                    ("object_store belongs to a cluster whose node %d at %s:%d is unreachable, but may only be frozen and have the only copy of saved"
-                                    + " transactions. If it is lost for good, choose another node_id, and run `livemirror admin recover --lost-nodes %d`."
-                                    + " A second cluster needs its own object_store")
-                            .formatted(nodeId, registered.host(), registered.sqlPort(), nodeId));
-        }
-        NetworkStack stack = isLoopback(registered) ? probe.findProcess(nodeId) : null;
-        if (stack != null && NetworkStack.readLocal().isSeparateFrom(stack) && mayHaveOnlyCopy(catalog)) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_IN_USE,
-                    ("object_store belongs to a cluster whose node %d, on another machine or in another container, is silent, but may only be paused and"
-                                    + " have the only copy of saved transactions. If it has ended for good, delete %s from object_store and start again."
-                                    + " A second cluster needs its own object_store")
-                            .formatted(nodeId, StoreProbe.formatProcessKey(nodeId)));
-        }
-    }
-
-    private static boolean isLoopback(NodeDefinition node) {
-        InetSocketAddress address = new InetSocketAddress(node.host(), node.peerPort());
-        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
-    }
-
-    /** Only a refused connection shows that a machine runs without its node. */
-    private static boolean isUnreachable(NodeDefinition node) {
-        try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(node.host(), node.peerPort()), CONNECT_TIMEOUT_MILLIS);
-            return false;
-        } catch (ConnectException _) {
-            return false;
-        } catch (IOException _) {
-            return true;
-        }
-    }
-
-    /** Returns whether this id's holder and the other silent members of one of its sources can have saved anything alone. */
-    private boolean mayHaveOnlyCopy(Catalog catalog) throws IOException {
-        List<List<Integer>> memberLists = catalog.sources().values().stream()
-                .map(source -> source.placement().logNodeIds())
-                .filter(memberIds -> memberIds.contains(nodeId))
-                .toList();
-        Set<Integer> silentNodeIds = new TreeSet<>();
-        for (int memberId :
-                memberLists.stream().flatMap(List::stream).distinct().toList()) {
-            if (memberId == nodeId || !probe.isAnyNodeRunning(List.of(memberId), probeTimeout)) {
-                silentNodeIds.add(memberId);
-            }
-        }
-        return memberLists.stream().anyMatch(memberIds -> Majorities.isMajority(silentNodeIds, memberIds));
-    }
-
-    /**
-     * The kernel accepts connections for a process that is paused or has lost the object store. So does a port forwarder
-     * whose node has ended, but it then closes them.
-     */
-    private static boolean acceptsConnection(NodeDefinition node) {
-        try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(node.host(), node.peerPort()), CONNECT_TIMEOUT_MILLIS);
-            socket.setSoTimeout(CLOSE_TIMEOUT_MILLIS);
-            try {
-                return socket.getInputStream().read() >= 0;
-            } catch (SocketTimeoutException _) {
-                return true;
-            }
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
-    /** Earlier releases registered no disks. */
-    private boolean hasRegisteredDisk(Catalog catalog) {
-        NodeDisk disk = catalog.identity().disks().get(nodeId);
-        return disk == null ? identity.hasLog() : disk.id().equals(identity.diskId());
-    }
-
     private void putNode(CatalogEditor editor, boolean wasDrained) {
         Catalog catalog = editor.getCatalog();
         NodeDefinition previous = catalog.nodes().get(nodeId);
-        NodeDisk disk = hasRegisteredDisk(catalog)
+        NodeDisk disk = identity.hasRegisteredDisk(catalog)
                 ? catalog.identity().disks().getOrDefault(nodeId, new NodeDisk(identity.diskId(), 0))
                 : new NodeDisk(identity.diskId(), catalog.nextId());
         editor.putNode(identity.node()
                 .withDraining(
-                        previous == null ? wasDrained && hasRegisteredDisk(catalog) : previous.wasDrainedByOperator()));
+                        previous == null
+                                ? wasDrained && identity.hasRegisteredDisk(catalog)
+                                : previous.wasDrainedByOperator()));
         editor.registerFeatures(nodeId, FeatureRange.SUPPORTED);
         editor.updateIdentity(current -> current.withDisk(nodeId, disk).withStoreLocation(storeName));
     }
@@ -493,9 +422,10 @@ public final class NodeRegistration implements AutoCloseable {
             String request = probe.readRequest();
             boolean isNewRequest = !request.equals(answeredRequest);
             if (isNewRequest) {
-                probe.writeResponse(nodeId);
+                probe.writeResponse(nodeId, hasCompleteLogs);
                 answeredRequest = request;
             }
+            recordProcessStart();
             if (isNewRequest || ++pollCount % POLLS_PER_CATALOG_CHECK == 0) {
                 catalogs.repairStore();
                 previousFailure = "";
@@ -512,7 +442,8 @@ public final class NodeRegistration implements AutoCloseable {
 
     /** Returns whether {@code catalog} lists this node, and throws if it has given the node's id to another process. */
     private boolean checkRegistration(Catalog catalog) {
-        if (!hasRegisteredDisk(catalog) || !catalog.identity().incarnationId().equals(incarnationId)) {
+        if (!identity.hasRegisteredDisk(catalog)
+                || !catalog.identity().incarnationId().equals(incarnationId)) {
             throw new LivemirrorException(
                     SqlState.CONFIG_FILE_ERROR,
                     "while node %d did not answer, it was declared lost, or another process took over its node_id or object_store"

@@ -5,7 +5,6 @@ import io.livemirror.cluster.catalog.CatalogComparison;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.CatalogStore;
-import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
 import io.livemirror.cluster.catalog.Majorities;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.core.error.LivemirrorException;
@@ -234,9 +233,8 @@ public final class StoreAdoption {
         }
         // Otherwise another process may run with this node id.
         if (hasSameDisk(known, stored, nodeId)) {
-            NodeDisk lostDisk =
-                    new NodeDisk(NodeDisk.LOST_ID, editor.getCatalog().nextId());
-            editor.updateIdentity(identity -> identity.withDisk(nodeId, lostDisk));
+            int nextId = editor.getCatalog().nextId();
+            editor.updateIdentity(identity -> identity.withLostDisk(nodeId, nextId));
         }
         if (stored.features().hasLevel3()
                 && stored.identity().formatHistoryId().equals(known.identity().formatHistoryId())) {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ record StoreProbe(ObjectStore objectStore) {
     private static final String REQUEST_KEY = KEY_PREFIX + "request";
     private static final String ROLLBACK_KEY = KEY_PREFIX + "rollback";
     private static final String HELD_CATALOG_KEY_PREFIX = KEY_PREFIX + "catalog-";
+    private static final String INCOMPLETE_SUFFIX = " incomplete";
     private static final String VERSION_PREFIX = "format_version=";
     private static final String HEADER = VERSION_PREFIX + "2\n";
 
@@ -44,15 +46,19 @@ record StoreProbe(ObjectStore objectStore) {
     record HeldCatalog(long version, String versionIds, String storeName) {}
 
     void writeRequest() throws IOException {
-        writeRandomValue(REQUEST_KEY);
+        writeRandomValue(REQUEST_KEY, "");
     }
 
     String readRequest() throws IOException {
         return readValue(REQUEST_KEY);
     }
 
-    void writeResponse(int nodeId) throws IOException {
-        writeRandomValue(KEY_PREFIX + nodeId);
+    void writeResponse(int nodeId, boolean hasCompleteLogs) throws IOException {
+        writeRandomValue(KEY_PREFIX + nodeId, hasCompleteLogs ? "" : INCOMPLETE_SUFFIX);
+    }
+
+    String readResponse(int nodeId) throws IOException {
+        return readValue(KEY_PREFIX + nodeId);
     }
 
     /** Returns whether any of {@code nodeIds} answers a new request within {@code timeout}. */
@@ -70,17 +76,34 @@ record StoreProbe(ObjectStore objectStore) {
 
     /** Returns those of {@code nodeIds} that answer a new request within {@code timeout}. */
     Set<Integer> listRunningNodeIds(Set<Integer> nodeIds, Duration timeout) throws IOException {
+        return collectResponderIds(nodeIds, timeout, _ -> true, nodeIds::equals);
+    }
+
+    /** Returns whether those of {@code nodeIds} that answer with complete logs satisfy {@code isSufficient} within {@code timeout}. */
+    boolean waitForCompleteNodes(Set<Integer> nodeIds, Duration timeout, Predicate<Set<Integer>> isSufficient)
+            throws IOException {
+        return isSufficient.test(
+                collectResponderIds(nodeIds, timeout, response -> !response.endsWith(INCOMPLETE_SUFFIX), isSufficient));
+    }
+
+    private Set<Integer> collectResponderIds(
+            Set<Integer> nodeIds,
+            Duration timeout,
+            Predicate<String> responseFilter,
+            Predicate<Set<Integer>> isSufficient)
+            throws IOException {
         List<Integer> orderedIds = List.copyOf(nodeIds);
         List<String> earlierResponses = readResponses(orderedIds);
         writeRequest();
         Set<Integer> runningIds = new TreeSet<>();
         for (long remainingCount = timeout.dividedBy(POLL_INTERVAL);
-                remainingCount > 0 && !runningIds.equals(nodeIds);
+                remainingCount > 0 && !isSufficient.test(runningIds);
                 remainingCount--) {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             List<String> responses = readResponses(orderedIds);
             for (int index = 0; index < orderedIds.size(); index++) {
-                if (!responses.get(index).equals(earlierResponses.get(index))) {
+                if (!responses.get(index).equals(earlierResponses.get(index))
+                        && responseFilter.test(responses.get(index))) {
                     runningIds.add(orderedIds.get(index));
                 }
             }
@@ -165,29 +188,6 @@ record StoreProbe(ObjectStore objectStore) {
         objectStore.delete(KEY_PREFIX + "drained-" + nodeId);
     }
 
-    static String formatProcessKey(int nodeId) {
-        return KEY_PREFIX + "process-" + nodeId;
-    }
-
-    /** Records that {@code nodeId} runs in {@code stack}. */
-    void writeProcess(int nodeId, NetworkStack stack) throws IOException {
-        if (!stack.equals(findProcess(nodeId))) {
-            deleteProcess(nodeId);
-            objectStore.putIfAbsent(
-                    formatProcessKey(nodeId), encodeFields(stack.hostId(), stack.bootId(), stack.namespaceId()));
-        }
-    }
-
-    void deleteProcess(int nodeId) throws IOException {
-        objectStore.delete(formatProcessKey(nodeId));
-    }
-
-    @Nullable
-    NetworkStack findProcess(int nodeId) throws IOException {
-        String[] fields = readFields(formatProcessKey(nodeId), "", 3);
-        return fields.length == 3 ? new NetworkStack(fields[0], fields[1], fields[2]) : null;
-    }
-
     private static MemorySegment encodeFields(String... fields) {
         return MemorySegment.ofArray((HEADER + String.join("\n", fields)).getBytes(UTF_8));
     }
@@ -210,7 +210,7 @@ record StoreProbe(ObjectStore objectStore) {
     private List<String> readResponses(Collection<Integer> nodeIds) throws IOException {
         List<String> responses = new ArrayList<>();
         for (int nodeId : nodeIds) {
-            responses.add(readValue(KEY_PREFIX + nodeId));
+            responses.add(readResponse(nodeId));
         }
         return responses;
     }
@@ -223,7 +223,7 @@ record StoreProbe(ObjectStore objectStore) {
         }
     }
 
-    private void writeRandomValue(String key) throws IOException {
-        objectStore.put(key, MemorySegment.ofArray(UUID.randomUUID().toString().getBytes(UTF_8)));
+    private void writeRandomValue(String key, String suffix) throws IOException {
+        objectStore.put(key, MemorySegment.ofArray((UUID.randomUUID() + suffix).getBytes(UTF_8)));
     }
 }

@@ -3,7 +3,6 @@ package io.livemirror.cluster.recovery;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.ClusterIdentity;
 import io.livemirror.cluster.catalog.InitialPlacement;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
@@ -181,11 +180,8 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
             for (int nodeId : lostNodeIds) {
                 if (!reachableNodeIds.contains(nodeId)) {
                     editor.removeNode(nodeId);
-                    // A process that is only cut off stops when it finds that its disk is no longer registered.
-                    ClusterIdentity.NodeDisk lostDisk = new ClusterIdentity.NodeDisk(
-                            ClusterIdentity.NodeDisk.LOST_ID,
-                            editor.getCatalog().nextId());
-                    editor.updateIdentity(identity -> identity.withDisk(nodeId, lostDisk));
+                    int nextId = editor.getCatalog().nextId();
+                    editor.updateIdentity(identity -> identity.withLostDisk(nodeId, nextId));
                 }
             }
             placeSources(editor, plans, reachableNodeIds);

@@ -93,7 +93,7 @@ class NodeRegistrationTest {
                 requests.remove("");
                 // The outage ends after the first probe has timed out.
                 if (requests.size() >= 2) {
-                    probe.writeResponse(1);
+                    probe.writeResponse(1, true);
                 }
                 Thread.sleep(10);
             }
@@ -208,44 +208,14 @@ class NodeRegistrationTest {
 
             if (hasSource) {
                 original.update(editor -> editor.createSource("shard", false, null));
+                store.delete("probes/stop-1");
                 assertThatThrownBy(() -> startNode(store, ORIGINAL, createNode(1), "empty"))
-                        .hasMessageContaining("--lost-nodes 1");
+                        .hasMessageContaining("admin replace-node 1");
             } else {
                 startNode(store, ORIGINAL, createNode(1), "empty");
             }
             assertThat(original.refresh().identity().disks().get(1).id()).isEqualTo(hasSource ? "disk" : "empty");
         }
-    }
-
-    @Test
-    void closedLoopbackPortDoesNotFreeTheIdOfANodeOnAnotherMachine() throws IOException {
-        startNode(store, ORIGINAL, createNode(1), "disk").update(editor -> editor.createSource("shard", false, null));
-        StoreProbe probe = new StoreProbe(store);
-        assertThat(probe.findProcess(1)).isEqualTo(NetworkStack.readLocal());
-        probe.writeProcess(1, new NetworkStack("other host", "other boot", ""));
-
-        assertThatThrownBy(() -> startNode(store, ORIGINAL, createNode(1), "empty"))
-                .hasMessageContaining("delete probes/process-1");
-
-        store.delete("probes/process-1");
-        assertThat(startNode(store, ORIGINAL, createNode(1), "empty")
-                        .getCatalog()
-                        .identity()
-                        .disks()
-                        .get(1)
-                        .id())
-                .isEqualTo("empty");
-    }
-
-    @Test
-    void containerHasAnotherLoopbackAddressButARebootedMachineHasNot() {
-        NetworkStack stack = new NetworkStack("host", "boot", "namespace");
-
-        assertThat(stack.isSeparateFrom(stack)).isFalse();
-        assertThat(stack.isSeparateFrom(new NetworkStack("host", "earlier boot", "other")))
-                .isFalse();
-        assertThat(stack.isSeparateFrom(new NetworkStack("host", "boot", "other")))
-                .isTrue();
     }
 
     private CatalogService startNode(ObjectStore objects, StoreLocation location, NodeDefinition node, String diskId)
@@ -254,6 +224,10 @@ class NodeRegistrationTest {
                 NodeRegistration.openCatalog(objects, directory.resolve(diskId + node.id()), node.id(), location);
         try (NodeRegistration registration = new NodeRegistration(
                 catalogs, objects, new NodeIdentity(node, diskId, true, location), StoreProbe.POLL_INTERVAL)) {
+            String waitReason = registration.findWaitReason();
+            if (waitReason != null) {
+                throw new IllegalStateException(waitReason);
+            }
             registration.claimNodeId();
         }
         return catalogs;

@@ -303,7 +303,7 @@ class PutBackStoreTest {
         FutureTask<String> selection = new FutureTask<>(() -> adoption.selectHistory("store"));
         Thread.ofPlatform().daemon().start(selection);
         while (!selection.isDone()) {
-            new StoreProbe(store).writeResponse(1);
+            new StoreProbe(store).writeResponse(1, true);
             Thread.sleep(10);
         }
         assertThat(selection.get()).contains("has deleted its catalog and logs");
@@ -344,6 +344,7 @@ class PutBackStoreTest {
                 store,
                 new NodeIdentity(node, hasLog ? "disk" : "new", hasLog, location),
                 StoreProbe.POLL_INTERVAL)) {
+            assertThat(registration.findWaitReason()).isNull();
             registration.claimNodeId();
         }
         return catalogs;

@@ -56,6 +56,21 @@ final class AdminCommand {
         target.printAction("drain", Map.of("node_id", nodeId, "draining", false));
     }
 
+    @Command(
+            name = "replace-node",
+            description =
+                    "Gives up a silent node's disk, with any saved transactions that only it holds, so that a node with another disk can take its id.")
+    void replaceNode(
+            @Mixin HttpServerOptions target,
+            @Parameters(
+                            paramLabel = "NODE_ID",
+                            description = "The id of the node whose disk is lost.",
+                            showDefaultValue = Visibility.NEVER)
+                    int nodeId)
+            throws IOException, InterruptedException {
+        target.printAction("replace-node", Map.of("node_id", nodeId));
+    }
+
     @Command(name = "serving-replicas", description = "Sets how many nodes replay each source and answer its queries.")
     void setServingReplicaCount(
             @Mixin HttpServerOptions target,

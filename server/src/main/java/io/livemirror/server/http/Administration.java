@@ -9,6 +9,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.identity.NodeReplacement;
 import io.livemirror.cluster.identity.StoreAdoption;
 import io.livemirror.cluster.recovery.RecoveryRequest;
 import io.livemirror.cluster.recovery.SourceRecovery;
@@ -25,7 +26,11 @@ import java.util.function.IntConsumer;
  * @param rowDiscarding discards the rows of the unreadable tables of the source with a given id
  */
 public record Administration(
-        CatalogService catalogs, SourceRecovery recovery, BackupService backups, IntConsumer rowDiscarding) {
+        CatalogService catalogs,
+        SourceRecovery recovery,
+        NodeReplacement replacement,
+        BackupService backups,
+        IntConsumer rowDiscarding) {
     /** A message for the operator, and whether the action has taken its full effect. */
     record Outcome(String message, boolean finished) {}
 
@@ -56,6 +61,7 @@ public record Administration(
                 setDraining(
                         request.path("node_id").asInt(),
                         request.path("draining").asBoolean(true));
+            case "replace-node" -> replaceNode(request.path("node_id").asInt());
             case "serving-replicas" ->
                 setServingReplicaCount(request.path("count").asInt());
             case "discard-unreadable-rows" ->
@@ -123,6 +129,14 @@ public record Administration(
                     "draining node %d would leave %d nodes for %d copies of each log; add a node first"
                             .formatted(nodeId, remainingCount, catalog.getLogReplicaCount()));
         }
+    }
+
+    private Outcome replaceNode(int nodeId) throws IOException {
+        // A node that has lost the object store answers no probe, but still answers its peers.
+        if (recovery.members().describeLogs().containsKey(nodeId)) {
+            throw NodeReplacement.createRunningException(nodeId);
+        }
+        return new Outcome(replacement.replaceNode(nodeId), true);
     }
 
     private Outcome setServingReplicaCount(int count) {

@@ -20,10 +20,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -134,7 +136,12 @@ final class LocalNode {
 
     void awaitStarted(Process process) throws IOException {
         long startNanos = System.nanoTime();
+        Set<String> printedLines = new HashSet<>();
         while (!readNewLog().contains(NodeMain.STARTED_MESSAGE)) {
+            readNewLog()
+                    .lines()
+                    .filter(line -> line.contains(NodeMain.WAITING_MESSAGE) && printedLines.add(line))
+                    .forEach(System.err::println);
             if (!process.isAlive() || System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
                 List<String> lines = readNewLog()
                         .lines()

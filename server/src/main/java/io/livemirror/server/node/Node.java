@@ -11,6 +11,7 @@ import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.UrlCipher;
 import io.livemirror.cluster.identity.NodeIdentity;
 import io.livemirror.cluster.identity.NodeRegistration;
+import io.livemirror.cluster.identity.NodeReplacement;
 import io.livemirror.cluster.identity.StoreAdoption;
 import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
@@ -133,6 +134,14 @@ final class Node {
                 objectStore,
                 new NodeIdentity(config.node(), directory.assignDiskId(), directory.hasLog(), location)));
         directory.checkOwner(catalogs.getCatalog().clusterId(), config.node().id());
+        NodeReplacement replacement = new NodeReplacement(catalogs, objectStore);
+        new OperatorWait(config, security)
+                .waitForDecision(
+                        catalogs::getCatalog,
+                        registration::findWaitReason,
+                        "replace-node",
+                        request ->
+                                replacement.replaceNode(request.path("node_id").asInt()));
         UrlCipher cipher = new UrlCipher(objectStore, () -> SecurityDirectory.readSecrets(security));
         cipher.encryptStoredUrls(catalogs);
         Transport transport = startTransport(catalogs);
@@ -149,6 +158,7 @@ final class Node {
                 catalogs,
                 storage,
                 fatalErrorHandler));
+        registration.watchReadiness(host::isReady);
         addService(new DelayMonitor());
         // With S3, the log's changes are written to the bucket, and the cache frees the space that local files need.
         host.setDiskSpaceCheck(logBytes -> diskMonitor.hasRoomForChanges(config.s3() == null ? logBytes : 0));
@@ -188,7 +198,8 @@ final class Node {
                 RecoveryService.start(catalogs, peerCalls, host, new StoredSnapshots(objectStore, storage));
 
         BackupService backups = addService(new BackupService(catalogs, objectStore, storage, peerCalls, host));
-        Administration administration = new Administration(catalogs, recovery, backups, host::discardUnreadableRows);
+        Administration administration =
+                new Administration(catalogs, recovery, replacement, backups, host::discardUnreadableRows);
         startListeners(
                 catalogs,
                 host,

@@ -16,6 +16,9 @@ public final class NodeMain {
     /** The log message that says that the node accepts connections. */
     public static final String STARTED_MESSAGE = "accepts SQL on port";
 
+    /** Is logged, with the remedy, by a node that needs an operator's decision. */
+    public static final String WAITING_MESSAGE = "waits to start";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
 
     private NodeMain() {}

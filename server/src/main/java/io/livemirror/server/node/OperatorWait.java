@@ -52,7 +52,7 @@ record OperatorWait(NodeConfig config, @Nullable SecurityDirectory security) {
             String loggedReason = "";
             while (reason != null) {
                 if (!reason.equals(loggedReason)) {
-                    LOGGER.warn("Node {} waits to start: {}", config.node().id(), reason);
+                    LOGGER.warn("Node {} {}: {}", config.node().id(), NodeMain.WAITING_MESSAGE, reason);
                     loggedReason = reason;
                     currentReason.set(reason);
                 }
