@@ -2,7 +2,7 @@
 """After `admin recover`, the transactions that are sent again are resolved under DDL that originally followed them.
 
 Sequence 2 is saved, DDL then reuses a name, and the log is lost. After the steps of docs/recovery.md, each query must return its
-earlier rows or fail, unless the command has mentioned the DDL. --control runs the DDL before sequence 2.
+earlier rows, or the sender must be refused, and succeed with the current names. --control runs the DDL before sequence 2, and declares that.
 """
 
 import time
@@ -17,8 +17,8 @@ DDL = ["ALTER TABLE product RENAME price TO old_price; ALTER TABLE product ADD p
 QUERIES = ["SELECT id, old_price, price FROM product ORDER BY 1", "SELECT id FROM event_archive ORDER BY 1", "SELECT id FROM event ORDER BY 1"]
 
 
-def create_transaction(sequence: int) -> bytes:
-    changes = [create_insert("product", id=sequence, price=10 * sequence), create_insert("event", id=sequence)]
+def create_transaction(sequence: int, column_name: str = "price", table_name: str = "event") -> bytes:
+    changes = [create_insert("product", id=sequence, **{column_name: 10 * sequence}), create_insert(table_name, id=sequence)]
     return encode_transaction(sequence, get_micros(), changes) + encode_heartbeat(get_micros())
 
 
@@ -32,7 +32,7 @@ def main() -> tuple[bool, str]:
         wait_until(lambda: ingest.saved_sequence == 1, "sequence 1 is saved")
         time.sleep(13)  # A checkpoint then has sequence 1.
         if IS_CONTROL:
-            cluster.execute_sql(1, *DDL)
+            cluster.execute_sql(1, *DDL, *(f"ALTER TABLE {table} SET SOURCE shop MIGRATED AT SEQUENCE 2" for table in ("product", "event")))
         ingest.send(lost_transaction := create_transaction(2))
         wait_until(lambda: ingest.saved_sequence == 2, "sequence 2 is saved")
         if not IS_CONTROL:
@@ -48,12 +48,16 @@ def main() -> tuple[bool, str]:
         ingest = cluster.open_ingest("shop")
         ingest.send(lost_transaction + encode_heartbeat(timestamp := get_micros()))
         if ingest.finish() != 0:
-            return not IS_CONTROL, f"the sender was refused: {ingest.get_stderr()}"
+            if IS_CONTROL or "MIGRATED AT SEQUENCE" not in ingest.get_stderr():
+                return False, f"the sender was refused: {ingest.get_stderr()}"
+            ingest = cluster.open_ingest("shop")
+            ingest.send(create_transaction(2, "old_price", "event_archive") + encode_heartbeat(timestamp := get_micros()))
+            require(ingest.finish() == 0, f"the current names were refused: {ingest.get_stderr()}")
         mismatches = [f"{sql} has {rows=} and {expected_rows=}" for sql, expected_rows in zip(QUERIES, expected_results)
                       if (rows := cluster.query_at(1, timestamp, sql).rows) != expected_rows]
         for mismatch in mismatches:
             log_event(mismatch)
-        return not mismatches or "DDL" in output, f"mismatch_count={len(mismatches)} {mismatches[:1]}"
+        return not mismatches, f"mismatch_count={len(mismatches)} {mismatches[:1]}"
 
 
 run_main("resend_after_recovery_uses_later_names", main)

@@ -99,6 +99,7 @@ final class Connector {
                     sourceName,
                     startsSession,
                     true,
+                    true,
                     true));
         });
         return connection;

@@ -125,6 +125,7 @@ class FileLoadTest {
     @Test
     void blankRowIsLoadedOnlyIfItIsMarkedAsData() throws Exception {
         cluster.execute("DROP TABLE item; CREATE TABLE item (code text PRIMARY KEY, note text)");
+        cluster.execute("ALTER TABLE item SET SOURCE shard MIGRATED AT SEQUENCE 1");
         List<String> options = List.of("--null", "NULL");
         for (String suffix : List.of("", "\r\n", "\r\nb,c\r\n")) {
             assertThat(load(options, writeFile("single.csv", "code,note\r\na,\"x\ny\"\r\n\r\n," + suffix))
@@ -167,7 +168,8 @@ class FileLoadTest {
     @Test
     void csvValueIsLoadedAsMeantOrRefused() throws Exception {
         cluster.execute("""
-                DROP TABLE item; CREATE TABLE item (code text, size numeric DEFAULT 0, fee money, days date[], PRIMARY KEY (code, size))""");
+                DROP TABLE item; CREATE TABLE item (code text, size numeric DEFAULT 0, fee money, days date[], PRIMARY KEY (code, size));
+                ALTER TABLE item SET SOURCE shard MIGRATED AT SEQUENCE 1""");
         Map<String, String> causesByContent = Map.of(
                 "code;fee\na;1,250\n", "decimals or thousands",
                 "code;fee\na;$1,25\n", "does not separate groups",

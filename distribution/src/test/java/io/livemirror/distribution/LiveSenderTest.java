@@ -84,7 +84,8 @@ class LiveSenderTest {
         try (Writer input = ingest.outputWriter()) {
             for (int id = 1; id <= steps.size(); id++) {
                 String amount = steps.get(id - 1).getLast();
-                cluster.execute(steps.get(id - 1).getFirst());
+                cluster.execute(steps.get(id - 1).getFirst()
+                        + "; ALTER TABLE item SET SOURCE shard MIGRATED AT SEQUENCE " + id);
                 input.write(ChangeLog.formatTransaction(
                                 id,
                                 id,

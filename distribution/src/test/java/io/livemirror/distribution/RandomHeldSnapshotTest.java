@@ -103,6 +103,9 @@ class RandomHeldSnapshotTest {
     private static long sendChanges(TestCluster cluster, int round, Supplier<String[]> changes) throws Exception {
         long timestampMicros = 1_700_000_000_000_000L + round * 60_000_000L;
         for (String source : SOURCE_NAMES) {
+            for (String table : TABLE_NAMES) {
+                cluster.execute("ALTER TABLE %s SET SOURCE %s MIGRATED AT SEQUENCE %d".formatted(table, source, round));
+            }
             cluster.ingest(
                             source,
                             formatTransaction(round, timestampMicros, changes.get()) + formatHeartbeat(timestampMicros))

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.schema.TableSchema;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definitionVersion the last version that changed more than the nodes and the placements, and so can change an
  *     answer; 0 if an earlier release wrote it
+ * @param reusedNames null if it is empty, as it is below feature level 3 and without a pushed source
  */
 public record Catalog(
         long version,
@@ -32,7 +34,8 @@ public record Catalog(
         SortedMap<Integer, ViewDefinition> views,
         SortedMap<Integer, RoleDefinition> roles,
         SortedMap<Integer, NodeDefinition> nodes,
-        BindingRegistry bindings) {
+        BindingRegistry bindings,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReusedNames reusedNames) {
     /** The name of the database and of its first administrator. */
     public static final String DEFAULT_NAME = "livemirror";
 
@@ -70,7 +73,8 @@ public record Catalog(
                 new TreeMap<>(),
                 new TreeMap<>(Map.of(administrator.id(), administrator)),
                 new TreeMap<>(),
-                BindingRegistry.EMPTY);
+                BindingRegistry.EMPTY,
+                null);
     }
 
     /** Returns how many nodes should hold each source's log, if the cluster has that many. */

@@ -3,6 +3,7 @@ package io.livemirror.cluster.catalog;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -19,6 +20,7 @@ public final class CatalogEditor {
     private final SortedMap<Integer, NodeDefinition> nodes;
     private ClusterIdentity identity;
     private BindingRegistry bindings;
+    private ReusedNames reusedNames;
     private FeatureLevels features;
     private int nextId;
     private int servingReplicaCount;
@@ -33,6 +35,7 @@ public final class CatalogEditor {
         nodes = new TreeMap<>(base.nodes());
         identity = base.identity();
         bindings = base.bindings();
+        reusedNames = Objects.requireNonNullElse(base.reusedNames(), ReusedNames.EMPTY);
         features = base.features();
         nextId = base.nextId();
         servingReplicaCount = base.servingReplicaCount();
@@ -66,7 +69,19 @@ public final class CatalogEditor {
     }
 
     public void putTable(TableDefinition table) {
+        putSuccessorTable(tables.get(table.schema().id()), table);
+    }
+
+    /** Like {@link #putTable}, but {@code table} continues {@code previous} even if its id differs. */
+    public void putSuccessorTable(@Nullable TableDefinition previous, TableDefinition table) {
         tables.put(table.schema().id(), table);
+        updateReusedNames(names -> names.withTable(previous, table));
+    }
+
+    /** Without a pushed source no log has former names, so the records are discarded. */
+    public void updateReusedNames(UnaryOperator<ReusedNames> update) {
+        boolean hasPushedSource = sources.values().stream().anyMatch(source -> source.origin() == null);
+        reusedNames = features.hasLevel3() && hasPushedSource ? update.apply(reusedNames) : ReusedNames.EMPTY;
     }
 
     public BindingRegistry getBindings() {
@@ -95,8 +110,9 @@ public final class CatalogEditor {
 
     /** Removes the table, source, view or role with {@code id}. */
     public void removeObject(int id) {
-        tables.remove(id);
+        TableDefinition table = tables.remove(id);
         sources.remove(id);
+        updateReusedNames(names -> table == null ? names : names.withFormerName(table.schema()));
         views.remove(id);
         roles.remove(id);
     }
@@ -144,6 +160,7 @@ public final class CatalogEditor {
     }
 
     private Catalog buildVersion(long version, long definitionVersion, ClusterIdentity versionIdentity) {
+        ReusedNames retainedNames = reusedNames.retainTables(tables.keySet());
         return new Catalog(
                 version,
                 definitionVersion,
@@ -158,6 +175,7 @@ public final class CatalogEditor {
                 views,
                 roles,
                 nodes,
-                bindings);
+                bindings,
+                retainedNames.equals(ReusedNames.EMPTY) ? null : retainedNames);
     }
 }

@@ -18,7 +18,11 @@ public final class HiddenColumns {
     }
 
     public static boolean isHidden(ColumnSchema column) {
-        return column.name().startsWith(NAME_PREFIX);
+        return isHiddenName(column.name());
+    }
+
+    static boolean isHiddenName(String name) {
+        return name.startsWith(NAME_PREFIX);
     }
 
     /** Returns the table as queries see it. It has no key if a key column is hidden. */

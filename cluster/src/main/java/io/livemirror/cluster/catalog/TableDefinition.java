@@ -9,6 +9,7 @@ import io.livemirror.core.type.TypeKind;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerColumnIds the column that had each name before a rename or a drop, for shards that have not migrated yet
  * @param referenceSourceName the only source that queries read, if every source has a copy of the table
  * @param unroundedDefaults by column id, the declared defaults that the column's first type may have rounded
+ * @param computedDefaultColumnIds the columns whose default only the source can evaluate; empty below feature level 3
  */
 public record TableDefinition(
         TableSchema schema,
@@ -26,11 +28,13 @@ public record TableDefinition(
         int nextColumnId,
         Map<String, Integer> formerColumnIds,
         @Nullable String referenceSourceName,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, String> unroundedDefaults) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, String> unroundedDefaults,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> computedDefaultColumnIds) {
     public TableDefinition {
         shardKeyColumnIds = List.copyOf(shardKeyColumnIds);
         formerColumnIds = Map.copyOf(formerColumnIds);
         unroundedDefaults = unroundedDefaults == null ? Map.of() : Map.copyOf(unroundedDefaults);
+        computedDefaultColumnIds = computedDefaultColumnIds == null ? Set.of() : Set.copyOf(computedDefaultColumnIds);
     }
 
     public TableDefinition(
@@ -39,7 +43,7 @@ public record TableDefinition(
             int nextColumnId,
             Map<String, Integer> formerColumnIds,
             @Nullable String referenceSourceName) {
-        this(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName, Map.of());
+        this(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName, Map.of(), Set.of());
     }
 
     public TableDefinition(TableSchema schema, List<Integer> shardKeyColumnIds, int nextColumnId) {
@@ -48,19 +52,41 @@ public record TableDefinition(
 
     public TableDefinition withReferenceSource(@Nullable String sourceName) {
         return new TableDefinition(
-                schema, shardKeyColumnIds, nextColumnId, formerColumnIds, sourceName, unroundedDefaults);
+                schema,
+                shardKeyColumnIds,
+                nextColumnId,
+                formerColumnIds,
+                sourceName,
+                unroundedDefaults,
+                computedDefaultColumnIds);
     }
 
     /** Returns the schema for senders. Its defaults are those of new rows; those of {@link #schema} are for stored rows. */
-    public TableSchema createSenderSchema() {
+    public TableSchema createSenderSchema(boolean acceptsComputedDefaults) {
         return new TableSchema(
                 schema.id(),
                 schema.version(),
                 schema.schemaName(),
                 schema.name(),
-                schema.columns().stream().map(this::applyUnroundedDefault).toList(),
+                schema.columns().stream()
+                        .map(column -> computedDefaultColumnIds.contains(column.id())
+                                ? applyComputedDefault(column, acceptsComputedDefaults)
+                                : applyUnroundedDefault(column))
+                        .toList(),
                 schema.keyColumnIds(),
                 schema.comparesKeysByValue());
+    }
+
+    /** A client before release 0.5.0 sends an omitted value as null, and refuses that only for a NOT NULL column. */
+    private static ColumnSchema applyComputedDefault(ColumnSchema column, boolean acceptsComputedDefaults) {
+        return new ColumnSchema(
+                column.id(),
+                column.name(),
+                column.type(),
+                column.nullable() && acceptsComputedDefaults,
+                null,
+                column.formerScale(),
+                true);
     }
 
     private ColumnSchema applyUnroundedDefault(ColumnSchema column) {

@@ -1,5 +1,6 @@
 package io.livemirror.core.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.type.DataType;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultText the value, in PostgreSQL's text format, of rows that were written without this column
  * @param formerScale the scale that a numeric column had when it became unconstrained. Rows that were stored with a
  *     smaller scale have this one, as after PostgreSQL's rewrite.
+ * @param hasComputedDefault whether only the source can evaluate the default, so that an insert needs a value. Only a schema for senders sets it.
  */
 public record ColumnSchema(
         int id,
@@ -17,7 +19,13 @@ public record ColumnSchema(
         DataType type,
         boolean nullable,
         @Nullable String defaultText,
-        int formerScale) {
+        int formerScale,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasComputedDefault) {
+    public ColumnSchema(
+            int id, String name, DataType type, boolean nullable, @Nullable String defaultText, int formerScale) {
+        this(id, name, type, nullable, defaultText, formerScale, false);
+    }
+
     public ColumnSchema(int id, String name, DataType type, boolean nullable, @Nullable String defaultText) {
         this(id, name, type, nullable, defaultText, 0);
     }

@@ -29,9 +29,11 @@ import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
 import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
+import io.livemirror.sql.ast.DefinitionStatement.SetDefault;
 import io.livemirror.sql.ast.DefinitionStatement.SetReferenceSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetShardKey;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
+import io.livemirror.sql.ast.DefinitionStatement.SetSourceMigration;
 import io.livemirror.sql.ast.DefinitionStatement.TableAction;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.relation.Relation;
@@ -122,11 +124,14 @@ public final class StatementTargets {
                     case RenameColumn rename -> List.of(rename.columnName());
                     case AlterColumnType change -> List.of(change.columnName());
                     case DropNotNull drop -> List.of(drop.columnName());
+                    case SetDefault set -> List.of(set.columnName());
                     case SetShardKey set -> set.columnNames();
-                    case AddColumn _, RenameTable _, SetReferenceSource _ -> List.of();
+                    case AddColumn _, RenameTable _, SetReferenceSource _, SetSourceMigration _ -> List.of();
                 });
         if (action instanceof SetReferenceSource set && set.sourceName() != null) {
             addSource(set.sourceName());
+        } else if (action instanceof SetSourceMigration migration) {
+            addSource(migration.sourceName());
         }
     }
 

@@ -12,9 +12,11 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a table's next definition, and refuses the changes that stored rows cannot follow without a reload. */
@@ -31,6 +33,8 @@ public final class TableEditor {
     private final List<ColumnSchema> columns = new ArrayList<>();
     private final Map<String, Integer> formerColumnIds = new HashMap<>();
     private final Map<Integer, String> unroundedDefaults = new HashMap<>();
+    private final Set<Integer> computedDefaultColumnIds = new HashSet<>();
+    private boolean hasNewComputedDefault;
     private int tableId;
     private String schemaName;
     private String name;
@@ -66,6 +70,7 @@ public final class TableEditor {
         editor.shardKeyColumnIds = table.shardKeyColumnIds();
         editor.formerColumnIds.putAll(table.formerColumnIds());
         editor.unroundedDefaults.putAll(table.unroundedDefaults());
+        editor.computedDefaultColumnIds.addAll(table.computedDefaultColumnIds());
         editor.referenceSourceName = table.referenceSourceName();
         editor.nextColumnId = table.nextColumnId();
         return editor;
@@ -113,6 +118,11 @@ public final class TableEditor {
         unroundedDefaults.put(getColumn(columnName).id(), text);
     }
 
+    void setComputedDefault(String columnName) {
+        hasNewComputedDefault |=
+                computedDefaultColumnIds.add(getColumn(columnName).id());
+    }
+
     public void dropColumn(String columnName) {
         ColumnSchema column = getColumn(columnName);
         if (keyColumnIds.contains(column.id())) {
@@ -122,6 +132,7 @@ public final class TableEditor {
             shardKeyColumnIds = List.of();
         }
         columns.remove(column);
+        computedDefaultColumnIds.remove(column.id());
         unroundedDefaults.remove(column.id());
         formerColumnIds.put(columnName, column.id());
     }
@@ -219,14 +230,20 @@ public final class TableEditor {
         referenceSourceName = sourceName;
     }
 
-    /** Returns the definition. Its version increases only if the schema differs from the previous one. */
+    /** Returns the definition. Its version increases only if the schema, or that for senders, differs from the previous one. */
     public TableDefinition build() {
         TableSchema schema = buildSchema(previousSchema == null ? 1 : previousSchema.version());
-        if (previousSchema != null && !schema.equals(previousSchema)) {
+        if (previousSchema != null && (hasNewComputedDefault || !schema.equals(previousSchema))) {
             schema = buildSchema(previousSchema.version() + 1);
         }
         return new TableDefinition(
-                schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName, unroundedDefaults);
+                schema,
+                shardKeyColumnIds,
+                nextColumnId,
+                formerColumnIds,
+                referenceSourceName,
+                unroundedDefaults,
+                computedDefaultColumnIds);
     }
 
     private boolean changesKeyEncoding(ColumnSchema column, DataType type) {
@@ -272,7 +289,7 @@ public final class TableEditor {
         return columnIds;
     }
 
-    private ColumnSchema getColumn(String columnName) {
+    ColumnSchema getColumn(String columnName) {
         return columns.get(CatalogObjects.getColumnIndex(buildSchema(0), columnName));
     }
 

@@ -2,6 +2,8 @@ package io.livemirror.definition.ddl;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.ReusedNames;
+import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -26,8 +28,10 @@ import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
 import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
 import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
 import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
+import io.livemirror.sql.ast.DefinitionStatement.SetDefault;
 import io.livemirror.sql.ast.DefinitionStatement.SetReferenceSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetShardKey;
+import io.livemirror.sql.ast.DefinitionStatement.SetSourceMigration;
 import io.livemirror.sql.ast.DefinitionStatement.TableAction;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.binder.ConstantBinder;
@@ -68,11 +72,18 @@ final class TableStatements {
             TableEditor table =
                     TableEditor.createTable(editor.allocateId(), schemaName, name, columns, create.primaryKey());
             for (int index = 0; index < columns.size(); index++) {
-                recordUnroundedDefault(create.columns().get(index), columns.get(index), table, catalog);
+                ColumnDefinition column = create.columns().get(index);
+                recordUnroundedDefault(column, columns.get(index), table, catalog);
+                if (catalog.features().hasLevel3()
+                        && hasComputedDefault(column, columns.get(index).type())) {
+                    table.setComputedDefault(column.name());
+                }
             }
             table.setShardKey(create.shardKey());
             editor.putTable(table.build());
             Exclusions.resumeTable(editor, table.build().schema());
+            reportReusedNames(
+                    catalog, editor.getCatalog(), table.build().schema().id(), notices);
         });
     }
 
@@ -90,6 +101,12 @@ final class TableStatements {
                 applyAction(action, tableEditor, editor, notices);
             }
             editor.putTable(tableEditor.build());
+            reportReusedNames(before, editor.getCatalog(), table.schema().id(), notices);
+            for (TableAction action : alter.actions()) {
+                if (action instanceof SetSourceMigration migration) {
+                    declareMigration(migration, table.schema().id(), editor);
+                }
+            }
             Exclusions.recordColumnDrops(
                     editor, table.schema(), tableEditor.build().schema());
             Exclusions.resumeTable(editor, tableEditor.build().schema());
@@ -117,6 +134,15 @@ final class TableStatements {
             case AlterColumnType change ->
                 table.alterColumnType(change.columnName(), ConstantBinder.resolveType(change.type()));
             case DropNotNull drop -> table.dropNotNull(drop.columnName());
+            case SetDefault set -> {
+                if (!isComputed(set.value(), table.getColumn(set.columnName()).type())) {
+                    throw LivemirrorException.createUnsupported("ALTER COLUMN ... SET DEFAULT with a constant");
+                }
+                requireLevel3(editor.getCatalog(), "SET DEFAULT");
+                table.setComputedDefault(set.columnName());
+            }
+            // It applies to the names that all actions of the statement leave.
+            case SetSourceMigration _ -> requireLevel3(editor.getCatalog(), "SET SOURCE");
             case SetShardKey set -> table.setShardKey(set.columnNames());
             case SetReferenceSource set -> {
                 if (set.sourceName() != null) {
@@ -131,6 +157,39 @@ final class TableStatements {
                             SqlState.DUPLICATE_TABLE, "relation", rename.newName(), false, notices);
                 }
                 table.renameTable(rename.newName());
+            }
+        }
+    }
+
+    private static void requireLevel3(Catalog catalog, String actionName) {
+        if (!catalog.features().hasLevel3()) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    actionName + " needs feature level 3; upgrade every node first");
+        }
+    }
+
+    private static void declareMigration(SetSourceMigration migration, int tableId, CatalogEditor editor) {
+        SourceDefinition source = CatalogObjects.getSource(editor.getCatalog(), migration.sourceName());
+        if (source.origin() != null) {
+            throw new LivemirrorException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "source \"" + source.name() + "\" has a connector, which detects its migrations");
+        }
+        if (migration.sequence() < 1) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE, "sequence=%d is not positive".formatted(migration.sequence()));
+        }
+        editor.updateReusedNames(names -> names.withMigration(tableId, source.id(), migration.sequence()));
+    }
+
+    private static void reportReusedNames(Catalog before, Catalog after, int tableId, Consumer<String> notices) {
+        List<ReusedNames.Entry> previousEntries = ReusedNames.listEntries(before, tableId);
+        for (ReusedNames.Entry entry : ReusedNames.listEntries(after, tableId)) {
+            if (!previousEntries.contains(entry)) {
+                notices.accept(
+                        "the name \"" + entry.reuse().name()
+                                + "\" is reused, so it is refused from each pushed source until ALTER TABLE ... SET SOURCE ... MIGRATED AT SEQUENCE");
             }
         }
     }
@@ -180,12 +239,12 @@ final class TableStatements {
     }
 
     /**
-     * Only the source can evaluate a default such as {@code now()}. A new table ignores it, so that the source's DDL can
+     * Only the source can evaluate a default such as {@code now()}. A new table accepts it, so that the source's DDL can
      * be pasted. A new column needs the value of the existing rows, so it must be a constant.
      */
     private @Nullable String evaluateDefault(
             String columnName, ExpressionNode node, DataType type, boolean isNewTable) {
-        if (callsFunction(node) || variesByCall(ConstantBinder.bindConstant(node, type))) {
+        if (isComputed(node, type)) {
             if (isNewTable) {
                 return null;
             }
@@ -198,6 +257,15 @@ final class TableStatements {
         }
         return new String(
                 TextFormat.format(type, Literals.toVector(value, 1), 0, ZoneOffset.UTC), StandardCharsets.UTF_8);
+    }
+
+    private static boolean hasComputedDefault(ColumnDefinition column, DataType type) {
+        ExpressionNode value = column.defaultValue();
+        return value == null ? SERIAL_TYPES.containsKey(column.type().name()) : isComputed(value, type);
+    }
+
+    private static boolean isComputed(ExpressionNode node, DataType type) {
+        return callsFunction(node) || variesByCall(ConstantBinder.bindConstant(node, type));
     }
 
     /** Finds {@code now()} and its kind also inside CASE, an array or any other construct. */

@@ -91,6 +91,24 @@ class ShardDifferenceTest extends TwoShardTestBase {
     }
 
     @Test
+    void pushedSourceNeedsADeclarationAfterAShardReusesANameButNotAfterAConversion() throws Exception {
+        shard.execute("CREATE TABLE item (id int PRIMARY KEY, amount int); INSERT INTO item VALUES (1, 1)");
+        cluster.execute(shard.formatCreateSource() + "; CREATE SOURCE pushed");
+        assertEqualAfterLoad(shard, "TABLE item");
+        cluster.ingest("pushed", ChangeLog.formatHeartbeat(1)).requireSuccess();
+        shard.execute("ALTER TABLE item ADD note text", "ALTER TABLE item ALTER amount TYPE text USING amount || 'a'");
+        waitUntilEqual(shard, "TABLE item");
+        String change = "{'op':'insert','table':'item','row':{'id':2,'amount':10}}";
+        cluster.ingest("pushed", ChangeLog.formatTransaction(1, 1, change)).requireSuccess();
+
+        shard.execute("ALTER TABLE item RENAME note TO old_note; ALTER TABLE item ADD note text");
+        waitUntilEqual(shard, "SELECT old_note, note FROM item");
+        assertThat(cluster.ingest("pushed", ChangeLog.formatTransaction(2, 2, change.replace("amount", "note")))
+                        .requireFailure())
+                .contains("may use the name \"note\"");
+    }
+
+    @Test
     void pushedValueSurvivesABackfillOfOtherRows() throws Exception {
         shard.execute("CREATE TABLE item (id int PRIMARY KEY, amount int, cents int)");
         cluster.execute(shard.formatCreateSource() + "; CREATE SOURCE pushed");

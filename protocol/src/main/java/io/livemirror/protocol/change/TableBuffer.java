@@ -60,11 +60,11 @@ final class TableBuffer {
             int nullMask = isKey || !column.nullable() ? ChangeRow.NULL : 0;
             insertStateMasks[columnIndex] = (byte) (nullMask | ChangeRow.OMITTED);
             updateStateMasks[columnIndex] = (byte) (nullMask | (isKey ? ChangeRow.OMITTED : 0));
-            if (column.defaultText() == null) {
-                defaults.setNull(columnIndex);
-            } else {
+            if (column.defaultText() != null) {
                 defaults.setStoredText(columnIndex, column.defaultText());
                 growthListener.accept(column.defaultText().length());
+            } else if (!column.hasComputedDefault()) {
+                defaults.setNull(columnIndex);
             }
         }
     }
@@ -187,7 +187,14 @@ final class TableBuffer {
             boolean usesFallback = (row.states[columnIndex] & stateMasks[columnIndex]) == ChangeRow.OMITTED;
             completedRow.copyColumn(usesFallback ? fallback : row, columnIndex);
             if ((completedRow.states[columnIndex] & stateMasks[columnIndex]) != 0) {
-                throw createMissingValue(row, columnIndex, "the column is NOT NULL");
+                boolean needsDefault =
+                        usesFallback && schema.columns().get(columnIndex).hasComputedDefault();
+                throw createMissingValue(
+                        row,
+                        columnIndex,
+                        needsDefault
+                                ? "only the source can evaluate the column's default; send its value"
+                                : "the column is NOT NULL");
             }
         }
         return completedRow;

@@ -16,6 +16,7 @@ public sealed interface IngestMessage {
      *
      * @param acceptsPages whether the client joins a description from several messages, and needs no tables with a source
      * @param acceptsChecksums whether the client reads messages with checksums; see {@link IngestCodec}
+     * @param acceptsComputedDefaults whether the client reads a column's {@code hasComputedDefault}
      */
     record Request(
             int protocolVersion,
@@ -24,11 +25,19 @@ public sealed interface IngestMessage {
             @Nullable String sourceName,
             boolean startsSession,
             boolean acceptsPages,
-            boolean acceptsChecksums)
+            boolean acceptsChecksums,
+            boolean acceptsComputedDefaults)
             implements IngestMessage {
         public Request withPassword(String newPassword) {
             return new Request(
-                    protocolVersion, user, newPassword, sourceName, startsSession, acceptsPages, acceptsChecksums);
+                    protocolVersion,
+                    user,
+                    newPassword,
+                    sourceName,
+                    startsSession,
+                    acceptsPages,
+                    acceptsChecksums,
+                    acceptsComputedDefaults);
         }
 
         @Override

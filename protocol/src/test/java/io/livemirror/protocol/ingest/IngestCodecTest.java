@@ -62,7 +62,7 @@ class IngestCodecTest {
         byte[] request = encodeMessage(
                 client,
                 new IngestMessage.Request(
-                        IngestMessage.PROTOCOL_VERSION, "user", null, "shard_1", true, true, acceptsChecksums));
+                        IngestMessage.PROTOCOL_VERSION, "user", null, "shard_1", true, true, acceptsChecksums, true));
         decodeMessage(
                 server,
                 new String(request, ISO_8859_1).replace("shard_1", receivedName).getBytes(ISO_8859_1));

@@ -20,12 +20,15 @@ final class DescriptionPages {
     private final Iterator<TableDefinition> tables;
     private final List<String> servers;
     private final long pageBytes;
+    private final boolean acceptsComputedDefaults;
 
     /** A page ends with the table that takes it above about {@code pageBytes}. */
-    DescriptionPages(Iterator<TableDefinition> tables, List<String> servers, long pageBytes) {
+    DescriptionPages(
+            Iterator<TableDefinition> tables, List<String> servers, long pageBytes, boolean acceptsComputedDefaults) {
         this.tables = tables;
         this.servers = servers;
         this.pageBytes = pageBytes;
+        this.acceptsComputedDefaults = acceptsComputedDefaults;
     }
 
     Description createNextPage() {
@@ -33,7 +36,7 @@ final class DescriptionPages {
         Map<Integer, Map<String, Integer>> formerColumnIds = new HashMap<>();
         for (long byteCount = 0; byteCount < pageBytes && tables.hasNext(); ) {
             TableDefinition table = tables.next();
-            schemas.add(table.createSenderSchema());
+            schemas.add(table.createSenderSchema(acceptsComputedDefaults));
             formerColumnIds.put(table.schema().id(), table.formerColumnIds());
             for (ColumnSchema column : table.schema().columns()) {
                 byteCount += COLUMN_BYTES

@@ -220,7 +220,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                 catalog.nodes().values().stream()
                         .map(IngestConnection::formatAddress)
                         .toList(),
-                request.acceptsPages() ? DescriptionPages.PAGE_BYTES : Long.MAX_VALUE);
+                request.acceptsPages() ? DescriptionPages.PAGE_BYTES : Long.MAX_VALUE,
+                request.acceptsComputedDefaults());
         IngestMessage.Description page = pages.createNextPage();
         for (; page.hasMorePages() && socket.isActive(); page = pages.createNextPage()) {
             waitForWrite(socket.writeAndFlush(page));

@@ -32,7 +32,7 @@ class DescriptionPagesTest {
     @Test
     void pagesAddUpToAllDefinitions() {
         DescriptionPages pages =
-                new DescriptionPages(TABLES.iterator(), List.of("host:1"), DescriptionPages.PAGE_BYTES);
+                new DescriptionPages(TABLES.iterator(), List.of("host:1"), DescriptionPages.PAGE_BYTES, true);
         List<Description> received = new ArrayList<>();
         do {
             received.add((Description) transferMessage(pages.createNextPage()));
@@ -49,7 +49,7 @@ class DescriptionPagesTest {
 
     @Test
     void clientWithoutPagesIsToldToUpgrade() {
-        Description whole = new DescriptionPages(TABLES.iterator(), List.of(), Long.MAX_VALUE).createNextPage();
+        Description whole = new DescriptionPages(TABLES.iterator(), List.of(), Long.MAX_VALUE, true).createNextPage();
 
         IngestMessage.Failure failure = (IngestMessage.Failure) transferMessage(whole);
 

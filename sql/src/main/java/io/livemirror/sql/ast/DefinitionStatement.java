@@ -50,6 +50,11 @@ public sealed interface DefinitionStatement extends Statement {
 
     record DropNotNull(String columnName) implements TableAction {}
 
+    record SetDefault(String columnName, ExpressionNode value) implements TableAction {}
+
+    /** {@code SET SOURCE name MIGRATED AT SEQUENCE sequence}. */
+    record SetSourceMigration(String sourceName, long sequence) implements TableAction {}
+
     record RenameTable(String newName) implements TableAction {}
 
     /** {@code SET SHARD KEY (...)}, or {@code DROP SHARD KEY} if the list is empty. */

@@ -11,8 +11,10 @@ import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
 import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
 import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
 import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
+import io.livemirror.sql.ast.DefinitionStatement.SetDefault;
 import io.livemirror.sql.ast.DefinitionStatement.SetReferenceSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetShardKey;
+import io.livemirror.sql.ast.DefinitionStatement.SetSourceMigration;
 import io.livemirror.sql.ast.DefinitionStatement.TableAction;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.QualifiedName;
@@ -147,6 +149,10 @@ final class TableDefinitionParser {
             return new SetReferenceSource(tokens.readIdentifier());
         } else if (tokens.accept("drop", "reference", "source")) {
             return new SetReferenceSource(null);
+        } else if (tokens.accept("set", "source")) {
+            String sourceName = tokens.readIdentifier();
+            tokens.expect("migrated", "at", "sequence");
+            return new SetSourceMigration(sourceName, tokens.readSignedInteger());
         } else if (tokens.accept("rename", "to")) {
             return new RenameTable(tokens.readIdentifier());
         } else if (acceptColumnAction("add")) {
@@ -180,6 +186,9 @@ final class TableDefinitionParser {
     private TableAction parseAlterColumn(String columnName) {
         if (tokens.accept("drop", "not", "null")) {
             return new DropNotNull(columnName);
+        }
+        if (tokens.accept("set", "default")) {
+            return new SetDefault(columnName, expressions.parseArithmetic());
         }
         if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
             TypeName type = types.parseType();

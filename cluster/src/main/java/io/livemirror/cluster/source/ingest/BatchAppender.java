@@ -122,6 +122,10 @@ final class BatchAppender {
         // A sender with a position follows the catalog itself, and reloads a table whose changes were skipped.
         batch.error =
                 batch.position.equals(SenderPosition.NONE) ? DefinitionCheck.findError(valid.tables(), catalog) : null;
+        if (batch.error == null) {
+            batch.error = ReusedNameCheck.findError(
+                    valid, catalog, group.getGroupId(), state.progress().sequence());
+        }
         if (batch.error != null || hasDefinitions(state, valid)) {
             return batch.error == null;
         }

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.ingest;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.NameReuse;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -14,7 +15,10 @@ import io.livemirror.protocol.change.TableSequence;
 import io.livemirror.protocol.change.WrittenTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,7 @@ final class BatchValidator implements SchemaResolver {
     private final Catalog catalog;
     private final List<WrittenTable> tables = new ArrayList<>();
     private final IntArrayList changedTableIds = new IntArrayList();
+    private final Map<NameReuse, BitSet> transactionsByReuse = new HashMap<>();
     private int rowCount;
 
     BatchValidator(Catalog catalog) {
@@ -42,21 +47,29 @@ final class BatchValidator implements SchemaResolver {
         ChangeBatch batch = sequence.readTables();
         ChangeBatch kept = keepsDecoded && !sequence.hasMoreTables() ? batch : null;
         int[] changeCounts = new int[batch.header().getTransactionCount()];
-        countChanges(batch, changeCounts);
+        inspectChanges(batch, changeCounts);
         while (sequence.hasMoreTables()) {
-            countChanges(sequence.readTables(), changeCounts);
+            inspectChanges(sequence.readTables(), changeCounts);
         }
         return new ValidBatch(
-                batch.header(), changeCounts, changedTableIds.toIntArray(), rowCount, tables, catalog, kept);
+                batch.header(),
+                changeCounts,
+                changedTableIds.toIntArray(),
+                rowCount,
+                tables,
+                transactionsByReuse,
+                catalog,
+                kept);
     }
 
-    private void countChanges(ChangeBatch batch, int[] changeCounts) {
+    private void inspectChanges(ChangeBatch batch, int[] changeCounts) {
         for (TableChanges table : batch.tables()) {
             if (changedTableIds.isEmpty()
                     || changedTableIds.getInt(changedTableIds.size() - 1)
                             != table.schema().id()) {
                 changedTableIds.addInt(table.schema().id());
             }
+            ReusedNameCheck.collectUses(table, catalog, transactionsByReuse);
             rowCount += table.rows().rowCount();
             for (int transactionIndex : table.transactionIndexes()) {
                 changeCounts[transactionIndex]++;

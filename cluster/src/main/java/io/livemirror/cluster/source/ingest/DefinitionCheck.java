@@ -1,6 +1,8 @@
 package io.livemirror.cluster.source.ingest;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.NameReuse;
+import io.livemirror.cluster.catalog.ReusedNames;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -23,7 +25,8 @@ final class DefinitionCheck {
             if (table == null) {
                 return createError("the table with tableId=%d has been dropped".formatted(written.tableId()));
             }
-            String change = written.version() < table.schema().version() ? findLossyChange(written, table) : null;
+            String change =
+                    written.version() < table.schema().version() ? findLossyChange(written, table, catalog) : null;
             if (change != null) {
                 return createError("table \"%s\": %s".formatted(table.schema().formatName(), change));
             }
@@ -31,7 +34,14 @@ final class DefinitionCheck {
         return null;
     }
 
-    private static @Nullable String findLossyChange(WrittenTable written, TableDefinition table) {
+    private static @Nullable String findLossyChange(WrittenTable written, TableDefinition table, Catalog catalog) {
+        for (ReusedNames.Entry entry : ReusedNames.listEntries(catalog, written.tableId())) {
+            NameReuse reuse = entry.reuse();
+            if (written.version() < reuse.tableVersion()) {
+                return "the name \"%s\" now belongs to another %s"
+                        .formatted(reuse.name(), reuse.namesTable() ? "table" : "column");
+            }
+        }
         for (ColumnSchema column : table.schema().columns()) {
             DataType roundedType = written.roundedTypes().getOrDefault(column.id(), column.type());
             if (!roundedType.equals(column.type())) {

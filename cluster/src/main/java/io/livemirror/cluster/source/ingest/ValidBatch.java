@@ -1,10 +1,13 @@
 package io.livemirror.cluster.source.ingest;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.NameReuse;
 import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.WrittenTable;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param changeCounts the number of changes of each transaction
  * @param changedTableIds those of {@code tables} that have not been dropped
  * @param rowCount the number of rows that the changes store
+ * @param transactionsByReuse the indexes of the transactions that may use each reused name
  * @param decoded the result of validation, if it is kept for this node's own replay
  */
 record ValidBatch(
@@ -21,9 +25,11 @@ record ValidBatch(
         int[] changedTableIds,
         int rowCount,
         List<WrittenTable> tables,
+        Map<NameReuse, BitSet> transactionsByReuse,
         Catalog catalog,
         @Nullable ChangeBatch decoded) {
     ValidBatch withoutDecoded() {
-        return new ValidBatch(header, changeCounts, changedTableIds, rowCount, tables, catalog, null);
+        return new ValidBatch(
+                header, changeCounts, changedTableIds, rowCount, tables, transactionsByReuse, catalog, null);
     }
 }

@@ -511,7 +511,7 @@ final class TableReconciler {
         }
         TableDefinition definition = mirrored.editor.build();
         updateAwaitedSources(BindingRegistry.formatName(definition.schema()));
-        catalog.putTable(definition);
+        catalog.putSuccessorTable(mirrored.definition, definition);
         catalog.putOrigin(tableId, mirrored.origin.build());
     }
 
