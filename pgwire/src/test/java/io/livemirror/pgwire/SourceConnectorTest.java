@@ -60,7 +60,7 @@ class SourceConnectorTest extends ServerTestBase {
     void refusesTheOptionOfAnotherConnector() throws IOException {
         assertThat(client.queryError(formatCreateSource() + " PUBLICATION 'mirror'"))
                 .startsWith("22023")
-                .contains("\"publication\"", "[staged, prefix]");
+                .contains("\"publication\"", "[staged, excluded_tables, prefix]");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.livemirror.system;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.cluster.catalog.OmittedTables;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableBinding;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -158,6 +160,19 @@ final class SourceRows {
                 .setValue(
                         "kind",
                         source.origin() == null ? "pushed" : source.origin().connectorName())
+                .setValue(
+                        "unpublished_tables",
+                        catalog.tables().values().stream()
+                                .flatMap(table -> OmittedTables.listUnpublishedNames(catalog, table, source).stream())
+                                .distinct()
+                                .toList())
+                .setValue(
+                        "excluded_tables",
+                        source.origin() == null
+                                ? List.of()
+                                : source.origin().excludedTables().stream()
+                                        .sorted()
+                                        .toList())
                 .setValue("log_node_ids", source.placement().logNodeIds())
                 .setValue("serving_node_ids", source.placement().servingNodeIds())
                 .setValue("load_progress", connector == null ? null : connector.loadProgress())
@@ -172,7 +187,16 @@ final class SourceRows {
         if (connector != null && connector.error() != null) {
             return connector.error();
         }
-        return status.error() != null ? status.error() : findMissingData(source);
+        String error = status.error() != null ? status.error() : findMissingData(source);
+        return error != null ? error : findOmittedTable(source);
+    }
+
+    private @Nullable String findOmittedTable(SourceDefinition source) {
+        return catalog.tables().values().stream()
+                .map(table -> OmittedTables.findProblem(catalog, table, source))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     String getState(SourceDefinition source, SourceStatus status, boolean hasError) {

@@ -1,7 +1,10 @@
 package io.livemirror.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param reloadCounts the number of RELOAD TABLE statements by table id; the connector reloads when one changes
  * @param ownerId the cluster incarnation that owns the subscription; null stands for the cluster's first
  * @param generation the number of times that the whole source has been reloaded, each time with a new subscription
+ * @param excludedTables the database's tables that the mirror omits on purpose; empty below feature level 3
+ * @param unpublishedByName for each table name that the connector has looked up, whether the database has such a table
+ *     and does not publish it; null until the source has run at feature level 3. See {@link OmittedTables}.
  */
 public record SourceOrigin(
         String connectorName,
@@ -21,20 +27,46 @@ public record SourceOrigin(
         Map<String, String> options,
         Map<Integer, Integer> reloadCounts,
         @Nullable String ownerId,
-        int generation) {
+        int generation,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> excludedTables,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Boolean> unpublishedByName) {
     public SourceOrigin {
         options = Map.copyOf(options);
         reloadCounts = Map.copyOf(reloadCounts);
+        excludedTables = Set.copyOf(Objects.requireNonNullElse(excludedTables, Set.of()));
+        unpublishedByName = unpublishedByName == null ? null : Map.copyOf(unpublishedByName);
+    }
+
+    public SourceOrigin(
+            String connectorName,
+            String connectionUrl,
+            Map<String, String> options,
+            Map<Integer, Integer> reloadCounts,
+            @Nullable String ownerId,
+            int generation) {
+        this(connectorName, connectionUrl, options, reloadCounts, ownerId, generation, Set.of(), null);
+    }
+
+    public SourceOrigin withExcludedTables(Set<String> names) {
+        return new SourceOrigin(
+                connectorName, connectionUrl, options, reloadCounts, ownerId, generation, names, unpublishedByName);
+    }
+
+    public SourceOrigin withUnpublishedByName(Map<String, Boolean> lookups) {
+        return new SourceOrigin(
+                connectorName, connectionUrl, options, reloadCounts, ownerId, generation, excludedTables, lookups);
     }
 
     public SourceOrigin withConnectionUrl(String url) {
-        return new SourceOrigin(connectorName, url, options, reloadCounts, ownerId, generation);
+        return new SourceOrigin(
+                connectorName, url, options, reloadCounts, ownerId, generation, excludedTables, unpublishedByName);
     }
 
     public SourceOrigin withReload(int tableId) {
         Map<Integer, Integer> counts = new HashMap<>(reloadCounts);
         counts.merge(tableId, 1, Integer::sum);
-        return new SourceOrigin(connectorName, connectionUrl, options, counts, ownerId, generation);
+        return new SourceOrigin(
+                connectorName, connectionUrl, options, counts, ownerId, generation, excludedTables, unpublishedByName);
     }
 
     /** Returns the origin with a new subscription, which the cluster of {@code catalog} owns. */
@@ -45,7 +77,9 @@ public record SourceOrigin(
                 options,
                 reloadCounts,
                 catalog.identity().incarnationId(),
-                generation + 1);
+                generation + 1,
+                excludedTables,
+                unpublishedByName);
     }
 
     public String getOwnerId(Catalog catalog) {

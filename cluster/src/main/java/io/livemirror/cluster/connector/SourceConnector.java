@@ -6,6 +6,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.time.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
  * thread, may block, and throws a {@code LivemirrorException} whose message never contains the password.
  */
 public interface SourceConnector {
-    /** Returns the options that CREATE SOURCE accepts besides {@code staged}. */
+    /** Returns the options that CREATE SOURCE accepts besides {@code staged} and {@code excluded_tables}. */
     List<String> listOptionNames();
 
     /**
@@ -35,6 +36,11 @@ public interface SourceConnector {
     /** Returns the database's current time. FINISH waits until the source's watermark has passed it. */
     default long readClockMicros(SourceOrigin origin) {
         return Clock.SYSTEM.getWallMicros();
+    }
+
+    /** Returns the quoted, qualified names of the database's tables that it does not publish. FINISH records them. */
+    default Set<String> readUnpublishedNames(int sourceId, SourceOrigin origin) {
+        return Set.of();
     }
 
     /**

@@ -2,8 +2,10 @@ package io.livemirror.cluster.query;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.ColumnReplacement;
+import io.livemirror.cluster.catalog.OmittedTables;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -44,10 +46,13 @@ final class BindingChecker {
     private static List<TableScan> listScans(QueryRequest request) {
         Map<Integer, TableOrigin> origins = request.catalog().bindings().origins();
         List<TableScan> scans = new ArrayList<>();
-        if (!origins.isEmpty()) {
+        // A source's database can have a table that no source fills.
+        boolean hasConnector =
+                request.catalog().sources().values().stream().anyMatch(source -> source.origin() != null);
+        if (hasConnector || !origins.isEmpty()) {
             PlanNodes.visitNodes(request.plan(), node -> {
                 if (node instanceof TableScan scan
-                        && origins.containsKey(scan.table().id())) {
+                        && (hasConnector || origins.containsKey(scan.table().id()))) {
                     scans.add(scan);
                 }
             });
@@ -70,6 +75,7 @@ final class BindingChecker {
                 .removeIf(columnId -> !origin.hasSourceDefault(
                         scan.table().columns().get(scan.table().findColumnIndex(columnId)), catalog));
         IdentityHashMap<TableBinding, Optional<String>> problems = new IdentityHashMap<>();
+        TableDefinition table = catalog.tables().get(scan.table().id());
         for (SourceDefinition source : snapshot.getSources()) {
             TableBinding binding = origin.findBinding(source.id());
             // A pushed source writes to the visible columns, whatever its binding has.
@@ -84,6 +90,13 @@ final class BindingChecker {
                     && !source.finished()) {
                 problem = findMissingColumn(binding, defaultedColumnIds);
                 problem = problem != null ? problem : findPossibleRename(origin, source.id(), binding, columnIds);
+            }
+            if (binding == null && table != null) {
+                problem = OmittedTables.findProblem(catalog, table, source);
+                if (problem == null && OmittedTables.isLookupPending(catalog, table, source)) {
+                    problem =
+                            "its connector has not yet checked whether the source has this table; retry, or see the source's error in system.sources";
+                }
             }
             if (origin.awaitedSourceIds().contains(source.id())
                     && origin.groups().isEmpty()) {

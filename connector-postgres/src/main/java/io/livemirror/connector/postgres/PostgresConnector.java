@@ -11,6 +11,7 @@ import io.livemirror.cluster.connector.SourceFollower;
 import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.connector.postgres.schema.MappingState;
 import io.livemirror.connector.postgres.schema.MappingStore;
+import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.schema.TextColumnMigration;
 import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.session.FinishedTextMigration;
@@ -26,14 +27,17 @@ import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
+import io.livemirror.connector.postgres.source.UnpublishedTables;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.definition.ddl.ExcludedTables;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Serves the DDL of sources FROM POSTGRES, and starts their followers. A source's subscription is a replication slot. */
@@ -70,7 +74,8 @@ final class PostgresConnector implements SourceConnector {
             String sourceName, String url, Map<String, String> options, Consumer<String> warnings) {
         String publicationName = PostgresSourceOptions.parse(options).publicationName();
         SourceServer server = new SourceServer(url);
-        SourceChecker.Report report = SourceChecker.checkServer(server, List.of(publicationName));
+        SourceChecker.Report report =
+                SourceChecker.checkServer(server, List.of(publicationName), ExcludedTables.parseNames(options));
         if (!report.problems().isEmpty()) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -150,6 +155,26 @@ final class PostgresConnector implements SourceConnector {
             return HeartbeatEmitter.readClockMicros(connection);
         } catch (SQLException exception) {
             throw server.convertFailure(exception);
+        }
+    }
+
+    /** The saved state has the published tables, also those of a renamed publication. */
+    @Override
+    public Set<String> readUnpublishedNames(int sourceId, SourceOrigin origin) {
+        SourceServer server = getServer(origin);
+        try (SourceConnection connection = server.connect(Purpose.CONTROL)) {
+            MappingState state = new MappingStore(services.objectStore(), sourceId).findNewestState();
+            return UnpublishedTables.readAllNames(
+                    connection,
+                    state == null
+                            ? List.of()
+                            : state.tables().values().stream()
+                                    .map(TableMapping::source)
+                                    .toList());
+        } catch (SQLException exception) {
+            throw server.convertFailure(exception);
+        } catch (IOException exception) {
+            throw new LivemirrorException(SqlState.IO_ERROR, "cannot read the source's state: " + exception, exception);
         }
     }
 

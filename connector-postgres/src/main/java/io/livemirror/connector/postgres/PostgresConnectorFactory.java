@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres;
 
+import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.connector.ConnectorFactory;
 import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.SourceConnector;
@@ -11,13 +12,20 @@ import io.livemirror.connector.postgres.source.SessionConnections;
 import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.connector.postgres.source.UnpublishedTables;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.definition.ddl.ExcludedTables;
 import io.livemirror.definition.ddl.SourceStatements;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -47,7 +55,9 @@ public final class PostgresConnectorFactory implements ConnectorFactory {
     public CheckReport checkDatabase(String url, Map<String, String> options) {
         String publicationName = options.get(PostgresSourceOptions.PUBLICATION);
         SourceChecker.Report report = SourceChecker.checkServer(
-                new SourceServer(url), publicationName == null ? List.of() : List.of(publicationName));
+                new SourceServer(url),
+                publicationName == null ? List.of() : List.of(publicationName),
+                ExcludedTables.parseNames(options));
         List<String> problems = new ArrayList<>(report.problems());
         for (PublishedTable table : report.tables()) {
             try {
@@ -77,6 +87,13 @@ public final class PostgresConnectorFactory implements ConnectorFactory {
         List<PublishedTable> tables;
         try (SourceConnection source = connections.connect(SourceServer.Purpose.CONTROL)) {
             tables = Publication.read(source, publicationName).tables();
+            for (String name : new TreeSet<>(UnpublishedTables.readNames(
+                    source, tables, readRequiredNames(new SourceConnection(mirror), sourceName)))) {
+                results.accept(
+                        name
+                                + ": not published, so the mirrored table lacks its rows; add it to the publication, or to the source's excluded_tables");
+                isEqual = false;
+            }
         }
         for (PublishedTable table : tables) {
             String verdict;
@@ -94,6 +111,44 @@ public final class PostgresConnectorFactory implements ConnectorFactory {
             results.accept(table.schemaName() + "." + table.name() + ": " + verdict);
         }
         return isEqual;
+    }
+
+    /** Returns the names of the mirrored tables that the source must publish if it has them. */
+    private static Set<String> readRequiredNames(SourceConnection mirror, String sourceName) throws SQLException {
+        Set<String> names = new HashSet<>();
+        mirror.queryRows(
+                        """
+                SELECT DISTINCT schema_name, table_name, published_name FROM system.tables t WHERE NOT EXISTS (
+                    SELECT FROM system.reference_tables r
+                    WHERE r.schema_name = t.schema_name AND r.table_name = t.table_name AND r.source_name <> ?)
+                AND NOT EXISTS (
+                    SELECT FROM system.tables f WHERE f.schema_name = t.schema_name AND f.table_name = t.table_name
+                    AND f.source_name = ? AND f.published_name IS NOT NULL)""",
+                        row -> {
+                            String mirroredName = BindingRegistry.formatName(row.getString(1), row.getString(2));
+                            return List.of(mirroredName, Objects.requireNonNullElse(row.getString(3), mirroredName));
+                        },
+                        sourceName,
+                        sourceName)
+                .forEach(names::addAll);
+        // Release 0.4.0 lacks both columns, and this command lists the affected tables before its upgrade.
+        mirror.queryRows(
+                "SELECT * FROM system.sources WHERE name = ?",
+                row -> {
+                    names.addAll(readOptionalArray(row, "unpublished_tables"));
+                    return names.removeAll(readOptionalArray(row, "excluded_tables"));
+                },
+                sourceName);
+        return names;
+    }
+
+    private static List<String> readOptionalArray(ResultSet row, String columnName) throws SQLException {
+        for (int index = 1; index <= row.getMetaData().getColumnCount(); index++) {
+            if (row.getMetaData().getColumnName(index).equals(columnName)) {
+                return List.of((String[]) row.getArray(index).getArray());
+            }
+        }
+        return List.of();
     }
 
     private static String formatResult(SourceComparer.Result result) {

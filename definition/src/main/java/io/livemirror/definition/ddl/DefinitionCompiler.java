@@ -24,6 +24,7 @@ import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
+import io.livemirror.sql.ast.DefinitionStatement.SetSourceOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the right to run a DDL statement, and translates it to a {@link CatalogChange}. */
@@ -95,6 +96,7 @@ public final class DefinitionCompiler {
             case CreateSource create -> sources.compileCreate(create, catalog);
             case ActivateSource activate -> sources.compileActivate(activate, catalog);
             case ReloadSource reload -> SourceStatements.compileSourceReload(reload);
+            case SetSourceOptions change -> ExcludedTables.compileChange(change);
             case ResumeSource resume -> sources.compileResume(resume);
             case FinishSource finish -> sources.compileFinish(finish, catalog);
             case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);

@@ -15,6 +15,7 @@ import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +71,11 @@ public final class SourceFinisher {
 
     CatalogChange compileFinish(SourceDefinition source, boolean isForced) {
         AtomicReference<Catalog> checked = new AtomicReference<>(checkSource(source, isForced));
+        Set<String> unpublishedNames = isForced || source.finished() || source.origin() == null
+                ? Set.of()
+                : connectors
+                        .getConnector(source.origin().connectorName())
+                        .readUnpublishedNames(source.id(), source.origin());
         return new CatalogChange(
                 "ALTER SOURCE",
                 (editor, notices) -> {
@@ -82,10 +88,24 @@ public final class SourceFinisher {
                         revertLaterDdl(editor, current, notices);
                     }
                     acceptLaterDefinitions(editor, current, notices);
-                    editor.putSource(current.withFinished(true));
+                    editor.putSource(addUnpublishedNames(editor.getCatalog(), current, unpublishedNames)
+                            .withFinished(true));
                 },
                 (_, _, _) -> Set.of(),
                 () -> checked.set(checkSource(source, isForced)));
+    }
+
+    /** Another source can publish one of {@code names} or an excluded table later, when no connector can look it up. */
+    private static SourceDefinition addUnpublishedNames(Catalog catalog, SourceDefinition source, Set<String> names) {
+        SourceOrigin origin = source.origin();
+        if (origin == null || source.finished() || !catalog.features().hasLevel3()) {
+            return source;
+        }
+        Map<String, Boolean> unpublishedByName =
+                new HashMap<>(Objects.requireNonNullElse(origin.unpublishedByName(), Map.of()));
+        names.forEach(name -> unpublishedByName.put(name, true));
+        origin.excludedTables().forEach(name -> unpublishedByName.put(name, true));
+        return source.withOrigin(origin.withUnpublishedByName(unpublishedByName));
     }
 
     /** A source that ends before DDL which has kept its rows is a shard that never migrates, so it limits no snapshot. */

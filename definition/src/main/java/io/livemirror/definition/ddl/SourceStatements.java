@@ -31,6 +31,7 @@ import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import io.livemirror.sql.ast.DefinitionStatement.SourceDatabase;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -135,21 +136,32 @@ public final class SourceStatements {
                 database == null
                         ? List.of()
                         : connectors.getConnector(database.connectorName()).listOptionNames());
+        Set<String> excludedNames = ExcludedTables.parseNames(create.options());
+        if (!excludedNames.isEmpty()) {
+            ExcludedTables.requireSupport(catalog, name, database != null);
+        }
+        Map<String, String> storedOptions = new HashMap<>(create.options());
+        storedOptions.remove(ExcludedTables.OPTION);
         List<String> warnings = new ArrayList<>();
         List<TableSchema> publishedTables = database == null || catalog.findSource(name) != null
                 ? List.of()
                 : connectors
                         .getConnector(database.connectorName())
-                        .checkSource(name, database.url(), create.options(), warnings::add);
+                        .checkSource(name, database.url(), create.options(), warnings::add)
+                        .stream()
+                        .filter(table -> !excludedNames.contains(BindingRegistry.formatName(table)))
+                        .toList();
         SourceOrigin origin = database == null
                 ? null
                 : new SourceOrigin(
                         database.connectorName(),
                         connectors.getCipher().encryptUrl(database.url()),
-                        create.options(),
+                        storedOptions,
                         Map.of(),
                         catalog.identity().incarnationId(),
-                        0);
+                        0,
+                        excludedNames,
+                        catalog.features().hasLevel3() ? Map.of() : null);
         return new CatalogChange("CREATE SOURCE", (editor, notices) -> {
             if (editor.getCatalog().findSource(name) != null) {
                 CatalogObjects.reportDuplicate(
@@ -341,7 +353,7 @@ public final class SourceStatements {
 
     /** Validates the names of all options, and returns whether the source is staged. */
     private static boolean parseOptions(Map<String, String> options, List<String> connectorOptionNames) {
-        List<String> names = Stream.concat(Stream.of("staged"), connectorOptionNames.stream())
+        List<String> names = Stream.concat(Stream.of("staged", ExcludedTables.OPTION), connectorOptionNames.stream())
                 .toList();
         for (String name : options.keySet()) {
             if (!names.contains(name)) {

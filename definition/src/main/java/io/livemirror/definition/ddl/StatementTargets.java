@@ -34,6 +34,7 @@ import io.livemirror.sql.ast.DefinitionStatement.SetReferenceSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetShardKey;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceMigration;
+import io.livemirror.sql.ast.DefinitionStatement.SetSourceOptions;
 import io.livemirror.sql.ast.DefinitionStatement.TableAction;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.relation.Relation;
@@ -102,6 +103,7 @@ public final class StatementTargets {
             case Drop _ -> addDroppedObjects();
             case ActivateSource activate -> addSource(activate.name());
             case ReloadSource reload -> addSource(reload.name());
+            case SetSourceOptions change -> addSource(change.name());
             case ResumeSource resume -> addSource(resume.name());
             case FinishSource finish -> addSource(finish.name());
             case SetSourceConnection change -> addSource(change.name());

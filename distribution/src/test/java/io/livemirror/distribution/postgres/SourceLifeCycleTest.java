@@ -178,6 +178,21 @@ class SourceLifeCycleTest extends MirrorTestBase {
     }
 
     @Test
+    void reloadOfALostStateFailsAnUnpublishedTable() throws Exception {
+        shard.execute("CREATE TABLE refund (id int PRIMARY KEY); INSERT INTO refund VALUES (1)");
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE refund");
+        cluster.getProcesses().stop();
+        damageStates();
+        shard.execute("DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLE item");
+        cluster.startStoppedNodes();
+        cluster.execute("ALTER SOURCE %s RELOAD".formatted(shard.name()));
+        assertEqualAfterLoad(shard, "TABLE item");
+        assertThatThrownBy(() -> queryMirror(shard, "TABLE refund")).hasMessageContaining("is incomplete");
+        assertTableFails(shard, "refund", "does not publish");
+    }
+
+    @Test
     void reloadOfALostStateContinuesAfterAnInterruption() throws Exception {
         cluster.execute(shard.formatCreateSource());
         assertEqualAfterLoad(shard, "TABLE item");

@@ -90,6 +90,8 @@ public sealed interface DefinitionStatement extends Statement {
 
     record ResumeSource(String name) implements DefinitionStatement {}
 
+    record SetSourceOptions(String name, Map<String, String> options) implements DefinitionStatement {}
+
     record ReloadSourceTable(String name, QualifiedName tableName) implements DefinitionStatement {}
 
     /**

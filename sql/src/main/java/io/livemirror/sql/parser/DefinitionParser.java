@@ -19,6 +19,7 @@ import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.RoleOptions;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
+import io.livemirror.sql.ast.DefinitionStatement.SetSourceOptions;
 import io.livemirror.sql.ast.DefinitionStatement.SourceDatabase;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.SessionStatement;
@@ -102,13 +103,19 @@ final class DefinitionParser {
             }
         }
         if (tokens.accept("with")) {
-            tokens.expect("(");
-            do {
-                options.put(tokens.readLabel(), tokens.accept("=") ? tokens.readOptionValue() : "true");
-            } while (tokens.accept(","));
-            tokens.expect(")");
+            options.putAll(parseSourceOptions());
         }
         return new CreateSource(name, ifNotExists, database, options);
+    }
+
+    private Map<String, String> parseSourceOptions() {
+        Map<String, String> options = new LinkedHashMap<>();
+        tokens.expect("(");
+        do {
+            options.put(tokens.readLabel(), tokens.accept("=") ? tokens.readOptionValue() : "true");
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        return options;
     }
 
     private DefinitionStatement parseAlter() {
@@ -131,6 +138,8 @@ final class DefinitionParser {
             return new SetSourceConnection(name, tokens.readString(), tokens.accept("reload"));
         } else if (tokens.accept("resume")) {
             return new ResumeSource(name);
+        } else if (tokens.accept("set")) {
+            return new SetSourceOptions(name, parseSourceOptions());
         }
         tokens.expect("reload");
         return tokens.accept("table")

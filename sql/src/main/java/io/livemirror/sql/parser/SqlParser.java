@@ -3,6 +3,7 @@ package io.livemirror.sql.parser;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.sql.ast.ParsedStatement;
+import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.ast.TypeName;
@@ -63,6 +64,17 @@ public final class SqlParser {
             throw tokens.createSyntaxError();
         }
         return type;
+    }
+
+    /** Parses a comma-separated list, which can be empty. */
+    public static List<QualifiedName> parseQualifiedNames(String text) {
+        TokenStream tokens = new SqlParser(text).tokens;
+        List<QualifiedName> names =
+                tokens.isAtKind(Token.Kind.END) ? List.of() : tokens.readList(tokens::readQualifiedName);
+        if (!tokens.isAtKind(Token.Kind.END)) {
+            throw tokens.createSyntaxError();
+        }
+        return names;
     }
 
     private List<ParsedStatement> parseStatements() {

@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.ReleasedName;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
@@ -172,6 +173,11 @@ public final class PublicationReconciler {
         input.publication.partitions().stream()
                 .filter(this::isMirroredPartition)
                 .forEach(tables::add);
+        tables.stream()
+                .filter(table -> isExcluded(table.formatName()))
+                .forEach(table ->
+                        results.put(table.formatName(), new Result(TableMapping.createUnmirrored(table, null))));
+        tables.removeIf(table -> isExcluded(table.formatName()));
         tables.forEach(this::claimNamesake);
         tables.stream().filter(table -> !isRenamed(table)).forEach(this::claimPreviousTable);
         claimByName(tables.stream()
@@ -195,7 +201,7 @@ public final class PublicationReconciler {
         tables.sort(Comparator.comparing(table -> !tableIdsByOid.containsKey(table.oid())));
         tables.forEach(table -> results.put(table.formatName(), reconcileTable(table)));
         input.mappings.forEach((name, mapping) -> {
-            if (!results.containsKey(name)) {
+            if (!results.containsKey(name) && !isExcluded(name)) {
                 handleUnpublished(name, mapping);
             }
         });
@@ -539,6 +545,12 @@ public final class PublicationReconciler {
 
     private static boolean isUnpublished(TableMapping mapping) {
         return UNPUBLISHED.equals(mapping.problem()) || ATTACHED.equals(mapping.problem());
+    }
+
+    private boolean isExcluded(String name) {
+        SourceOrigin origin =
+                Objects.requireNonNull(base.sources().get(input.sourceId)).origin();
+        return origin != null && origin.excludedTables().contains(name);
     }
 
     private boolean isStaged() {

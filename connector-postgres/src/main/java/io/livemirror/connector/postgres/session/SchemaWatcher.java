@@ -46,6 +46,7 @@ final class SchemaWatcher {
 
     private final PublicationReader reader;
     private final TransientMemberDetector memberDetector;
+    private final UnpublishedTableRecorder unpublishedTables;
 
     /** What the readings have detected since the log's last batch. */
     private final Queue<TransientMemberDetector.Detection> detections = new ConcurrentLinkedQueue<>();
@@ -90,6 +91,7 @@ final class SchemaWatcher {
         this.scope = scope;
         this.connection = connection;
         this.reader = reader;
+        unpublishedTables = new UnpublishedTableRecorder(context);
         memberDetector = new TransientMemberDetector(context.slot().name());
     }
 
@@ -186,6 +188,9 @@ final class SchemaWatcher {
             Publication publication = checkCatalog(0).publication;
             if (!tables.isGuardedAgainst(publication)) {
                 tables.guardTables(publication, measureMembers(publication));
+            }
+            synchronized (connection) {
+                unpublishedTables.recordTables(connection, publication);
             }
             while (!detections.isEmpty()) {
                 TransientMemberDetector.Detection detection = detections.remove();

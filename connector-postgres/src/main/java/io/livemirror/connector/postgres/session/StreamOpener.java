@@ -277,11 +277,13 @@ final class StreamOpener {
             }
         }
         log.commit(new SenderPosition(NO_LSN, stateId));
+        UnpublishedTableRecorder unpublishedTables = new UnpublishedTableRecorder(context);
         long pollNanos = System.nanoTime();
         while (true) {
             long micros = HeartbeatEmitter.readClockMicros(control);
             boolean isUsable = checkPublication();
             markUnmappedTables(state);
+            unpublishedTables.recordTables(control, publication);
             log.sendHeartbeat(micros);
             scope.sleepNanos(context.options().heartbeatIntervalMicros() * 1000);
             if (log.getSavedPosition().offset() == NO_LSN && System.nanoTime() - pollNanos >= 0) {

@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Checks a server's settings, privileges and keys without changing anything. */
 public final class SourceChecker {
@@ -36,8 +37,8 @@ public final class SourceChecker {
         this.connection = connection;
     }
 
-    /** Checks the server, and each of {@code publicationNames}, or every publication if there are none. */
-    public static Report checkServer(SourceServer server, List<String> publicationNames) {
+    /** Checks the server, and each of {@code publicationNames}, or every publication if there are none, except the tables {@code excludedNames}. */
+    public static Report checkServer(SourceServer server, List<String> publicationNames, Set<String> excludedNames) {
         try (SourceConnection connection = server.connect(SourceServer.Purpose.CONTROL)) {
             SourceChecker checker = new SourceChecker(connection);
             if (connection.getMajorVersion() < MIN_MAJOR_VERSION) {
@@ -50,7 +51,7 @@ public final class SourceChecker {
             if (checker.report.problems.isEmpty()) {
                 checker.checkReplicationLogin(server);
             }
-            checker.checkPublications(publicationNames);
+            checker.checkPublications(publicationNames, excludedNames);
             SchemaAdvisor advisor = new SchemaAdvisor(connection, checker.report.tables);
             checker.report.warnings.addAll(advisor.describeColumns());
             checker.report.referenceTableWarnings.addAll(advisor.describeReferenceTables());
@@ -116,7 +117,7 @@ public final class SourceChecker {
         }
     }
 
-    private void checkPublications(List<String> publicationNames) throws SQLException {
+    private void checkPublications(List<String> publicationNames, Set<String> excludedNames) throws SQLException {
         List<String> names = publicationNames.isEmpty()
                 ? connection.queryRows("SELECT pubname FROM pg_publication ORDER BY 1", row -> row.getString(1))
                 : publicationNames;
@@ -126,7 +127,9 @@ public final class SourceChecker {
         for (String name : names) {
             try {
                 for (PublishedTable table : Publication.read(connection, name).tables()) {
-                    checkTable(table);
+                    if (!excludedNames.contains(table.formatName())) {
+                        checkTable(table);
+                    }
                 }
             } catch (LivemirrorException exception) {
                 report.problems.add(exception.getMessage());
