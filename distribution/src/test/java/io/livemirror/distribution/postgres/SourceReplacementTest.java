@@ -26,8 +26,9 @@ class SourceReplacementTest extends MirrorTestBase {
         waitUntil(() -> assertThat(queryMirror(shard, "TABLE item")).isEmpty());
     }
 
-    @Test
-    void renameWhileThePublicationIsDroppedIsFollowed() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void renameWhileThePublicationIsDroppedIsFollowed(boolean isInterrupted) throws Exception {
         shard.execute(CREATE_ITEM.formatted("int, secret text"));
         cluster.execute(shard.formatCreateSource());
         assertEqualAfterLoad(shard, "TABLE item");
@@ -37,6 +38,10 @@ class SourceReplacementTest extends MirrorTestBase {
         cluster.execute("CREATE VIEW report AS SELECT note FROM item");
         shard.execute("DROP PUBLICATION mirror");
         assertTableFails(shard, "item", "publication");
+        if (isInterrupted) {
+            shard.execute(
+                    "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()");
+        }
         shard.execute(
                 "ALTER TABLE item RENAME secret TO iban; ALTER TABLE item RENAME note TO remark; CREATE PUBLICATION mirror FOR ALL TABLES");
         waitUntilEqual(shard, "SELECT remark FROM item");

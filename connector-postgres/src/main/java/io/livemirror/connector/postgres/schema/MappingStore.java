@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * id, so the state always matches the rows. An object has an {@link ObjectEnvelope}. Thread-safe.
  *
  * <p>The high half of an id is a counter, which names the object. The low half is the fingerprint of the log entry's WAL
- * position, or 0. In an id below {@link #FIRST_ID}, which format versions 1 and 2 have, it is the CRC-32C of bare JSON.
+ * position (of the server if it has none), or 0. In an id below {@link #FIRST_ID}, which format versions 1 and 2 have, it is the CRC-32C of bare JSON.
  */
 public final class MappingStore {
     private static final ObjectMapper MAPPER = JsonMapper.builder()

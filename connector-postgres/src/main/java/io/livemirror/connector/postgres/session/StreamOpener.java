@@ -111,10 +111,10 @@ final class StreamOpener {
             }
             replication.close();
         }
-        long savedMicros = log.getTimestamp();
+        int provenFingerprint = state == null ? 0 : proveHistory(state, saved);
         Map<String, TableMapping> mappings = new TreeMap<>();
         if (state != null) {
-            discardRows(state, saved.stateId());
+            discardRows(state, MappingStore.setFingerprint(saved.stateId(), provenFingerprint));
             int generationCount = slot.generation() - state.identity().slotGeneration();
             state.tables().forEach((name, mapping) -> mappings.put(name, mapping.withNewSlot(generationCount)));
         } else if (isStateLost) {
@@ -136,8 +136,8 @@ final class StreamOpener {
         if (state != null && !state.identity().systemId().equals(newIdentity.systemId())) {
             discardOids(mappings);
         } else if (state != null) {
-            boolean mayHaveLostDdl = mayHaveLostDdl(replication, state, newIdentity, saved.offset(), savedMicros);
-            if (mayHaveLostDdl || !hadSlot) {
+            boolean mayHaveLostDdl = provenFingerprint != readServerFingerprint(newIdentity);
+            if (mayHaveLostDdl || !hadSlot || saved.offset() == NO_LSN) {
                 forgetReusableNumbers(mappings, reader.readPublication(), mayHaveLostDdl);
             }
         }
@@ -163,13 +163,32 @@ final class StreamOpener {
         }
     }
 
+    /**
+     * Returns the server's fingerprint if it has all DDL of {@code state}, and otherwise 0. A position with {@link #NO_LSN}
+     * saves it for later sessions, because it replaces the position and the watermark that prove this.
+     */
+    private int proveHistory(MappingState state, SenderPosition saved) throws SQLException {
+        try (SourceConnection replication = connect(Purpose.REPLICATION)) {
+            ServerIdentity identity = ServerIdentity.read(replication, slot);
+            int fingerprint = readServerFingerprint(identity);
+            boolean isProven = saved.offset() == NO_LSN
+                    ? MappingStore.getFingerprint(saved.stateId()) == fingerprint
+                    : identity.systemId().equals(state.identity().systemId())
+                            && !mayHaveLostDdl(replication, state, identity, saved.offset(), log.getTimestamp());
+            return isProven ? fingerprint : 0;
+        }
+    }
+
+    /** Returns a hash that is never 0, and that a restart, a restore or a promotion changes. */
+    private int readServerFingerprint(ServerIdentity identity) throws SQLException {
+        return Objects.hash(ServerIdentity.readStartMicros(control), identity.systemId(), identity.timeline())
+                | Integer.MIN_VALUE;
+    }
+
     /** Returns whether the server can lack DDL that {@code state} has. {@code savedMicros} is the watermark before the reload. */
     private boolean mayHaveLostDdl(
             SourceConnection replication, MappingState state, ServerIdentity identity, long savedLsn, long savedMicros)
             throws SQLException {
-        if (savedLsn == NO_LSN) {
-            return true;
-        }
         if (identity.timeline() == state.identity().timeline()) {
             return ServerIdentity.readStartMicros(control) > savedMicros
                     || ReplicationSlot.parseLsn(control.queryText("SELECT pg_current_wal_lsn()")) < savedLsn;
