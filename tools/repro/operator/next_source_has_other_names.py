@@ -30,6 +30,14 @@ def main() -> tuple[bool, str]:
             cluster.execute(f"ALTER SOURCE shard_1 CONNECTION '{database.format_url()}' RELOAD")
         elif "--staged" in sys.argv:
             context.create_source(database, options="WITH (staged = true)")
+            if MIGRATION and "--reuse-name" in sys.argv:
+                status_query = "SELECT 1 FROM system.sources WHERE error LIKE '%\"price\"%RELOAD TABLE%'"
+                wait_until(lambda: cluster.execute(status_query).rows, "shard_2 reports the reused name")
+                try:
+                    cluster.execute("DROP SOURCE shard_1; ALTER SOURCE shard_2 ACTIVATE")
+                except SqlError as error:
+                    return error.sqlstate == "55000" and "RELOAD TABLE" in str(error), str(error)
+                return False, "shard_2 was activated"
             wait_until(lambda: cluster.execute("DROP SOURCE shard_1; ALTER SOURCE shard_2 ACTIVATE"), "shard_2 is activated")
         else:
             cluster.execute("DROP SOURCE shard_1")

@@ -1,18 +1,22 @@
 package io.livemirror.definition.ddl;
 
+import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.core.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
-/** Fails a table whose sources are all dropped if a later source can have it under a new name. Its views would be silently empty. */
-final class OrphanedTables {
+/** Fails a table that a later source lacks, but can have under another name. Its queries would silently omit that source's rows. */
+public final class OrphanedTables {
     private OrphanedTables() {}
 
     /** {@code before} is the catalog to which {@code editor} has added the source {@code sourceId} and its tables. */
@@ -47,6 +51,49 @@ final class OrphanedTables {
         }
     }
 
+    /** Returns the mirrored tables that a database with the tables {@code publishedNames} lacks, and can have renamed to {@code table}. */
+    public static List<Integer> listPredecessorIds(Catalog catalog, TableSchema table, Set<String> publishedNames) {
+        List<Integer> tableIds = new ArrayList<>();
+        for (TableSchema other : listTables(catalog, id -> id != table.id())) {
+            TableOrigin origin = catalog.bindings().getOrigin(other.id());
+            if (origin.groups().stream()
+                            .noneMatch(group -> group.binding().published()
+                                    && publishedNames.contains(group.binding().name()))
+                    && Collections.disjoint(origin.droppedSourceNames(), publishedNames)
+                    && !publishedNames.contains(BindingRegistry.formatName(other))
+                    && other.schemaName().equals(table.schemaName())
+                    && hasMostColumns(
+                            table, Set.copyOf(origin.sourceColumnNames().values()))) {
+                tableIds.add(other.id());
+            }
+        }
+        return tableIds;
+    }
+
+    /** If other sources fill {@code predecessorId} instead of the table that {@code sourceId} fills, each awaits the other's sources. */
+    public static void awaitRename(CatalogEditor editor, int sourceId, int tableId, int predecessorId) {
+        Catalog catalog = editor.getCatalog();
+        for (SourceDefinition peer : catalog.sources().values()) {
+            TableBinding binding = catalog.bindings().getOrigin(predecessorId).findBinding(peer.id());
+            if (peer.origin() != null
+                    && !peer.staged()
+                    && binding != null
+                    && binding.published()
+                    && !binding.columns().isEmpty()
+                    && !hasBinding(catalog, tableId, peer.id())) {
+                addAwaitedSource(editor, predecessorId, sourceId);
+                addAwaitedSource(editor, tableId, peer.id());
+            }
+        }
+    }
+
+    private static void addAwaitedSource(CatalogEditor editor, int tableId, int sourceId) {
+        TableOrigin.Builder origin =
+                new TableOrigin.Builder(editor.getBindings().getOrigin(tableId), editor.getCatalog());
+        origin.awaitedSourceIds.add(sourceId);
+        editor.putOrigin(tableId, origin.build());
+    }
+
     private static void awaitSource(
             CatalogEditor editor,
             int sourceId,
@@ -69,8 +116,7 @@ final class OrphanedTables {
                             other.schemaName().equals(table.schemaName()) && hasMostColumns(other, columnNames))
                     .findFirst()
                     .ifPresent(other -> {
-                        origin.awaitedSourceIds.add(sourceId);
-                        editor.putOrigin(table.id(), origin.build());
+                        addAwaitedSource(editor, table.id(), sourceId);
                         notices.accept(
                                 "table %s has no source, and %s can be its new name; queries on it fail until you drop it, or run ALTER SOURCE ... RELOAD TABLE"
                                         .formatted(table.formatName(), other.formatName()));

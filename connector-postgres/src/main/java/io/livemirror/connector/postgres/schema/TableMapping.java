@@ -44,6 +44,8 @@ public record TableMapping(
         List<RemovedRange> removedRanges,
         boolean wasMember,
         int ambiguousXid) {
+    private static final int FIRST_USER_OID = 16384;
+
     /** A shape, and the table's {@code attnum} for each of its columns, or 0 for one that only a child has. */
     public record Layout(RowShape shape, List<Integer> columnNumbers) {
         /** Returns the layouts that the stream carries under the definition {@code table}. */
@@ -140,6 +142,11 @@ public record TableMapping(
                 List.of(),
                 wasMember,
                 0);
+    }
+
+    /** Returns whether the table was read in another database, and so has got an OID below those of users' objects. */
+    boolean hasDiscardedOid() {
+        return Integer.toUnsignedLong(source.oid()) < FIRST_USER_OID;
     }
 
     public TableMapping withOid(int oid) {

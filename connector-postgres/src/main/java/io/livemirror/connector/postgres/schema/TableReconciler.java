@@ -18,6 +18,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.OpaqueType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.ddl.InitialBindings;
+import io.livemirror.definition.ddl.OrphanedTables;
 import io.livemirror.definition.ddl.TypeWidening;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +87,8 @@ final class TableReconciler {
         }
         NameSuccession succession = new NameSuccession(catalog, input.sourceId(), mirrored, table);
         succession.followName();
+        List<Integer> predecessorIds = listPredecessorIds();
+        predecessorIds.forEach(this::inheritExclusions);
         boolean isUnseen = Objects.equals(mirrored.origin.validFromMicros.get(input.sourceId()), TableOrigin.UNSEEN);
         ColumnMatcher matcher = new ColumnMatcher(mirrored, table, previous);
         AmbiguousColumns ambiguous = new AmbiguousColumns(mirrored, previous);
@@ -132,6 +136,7 @@ final class TableReconciler {
                 columnProblems.put(columnId, ambiguity);
             }
         }
+        columnProblems.putAll(new UnprovenColumns(input, mirrored, table, columnIds).findProblems(previous));
         TableBinding binding = putBinding(columnIds, columnProblems, problem);
         mirrored.updateVisibleColumns(keyColumnIds);
         // The source enforces NOT NULL. Here it would reject the whole source's batches during a migration.
@@ -202,6 +207,7 @@ final class TableReconciler {
         }
         matcher.getLineage().updateViews(catalog, tableId, input.sourceId(), input.copyFinder());
         succession.updateReferences(tableId);
+        predecessorIds.forEach(id -> OrphanedTables.awaitRename(catalog, input.sourceId(), tableId, id));
         TableMapping mapping = new TableMapping(
                 table,
                 tableId,
@@ -216,6 +222,34 @@ final class TableReconciler {
                 wasMember,
                 ambiguousXid);
         return new Result(mapping.withLoaded(isLoaded), reloadCause, isLoaded ? fills : List.of());
+    }
+
+    /** Returns the mirrored tables that a database can have renamed to this table before its first reading. */
+    private List<Integer> listPredecessorIds() {
+        if (!mirrored.oldBinding.columns().isEmpty()
+                || !input.mappings().values().stream().allMatch(TableMapping::hasDiscardedOid)) {
+            return List.of();
+        }
+        Set<String> publishedNames = input.publication().tables().stream()
+                .map(PublishedTable::formatName)
+                .collect(Collectors.toSet());
+        return OrphanedTables.listPredecessorIds(mirrored.catalog, mirrored.definition.schema(), publishedNames);
+    }
+
+    /** Omits the columns that an operator has dropped from {@code predecessorId}, unless a source has filled this table before. */
+    private void inheritExclusions(int predecessorId) {
+        if (mirrored.listPeerBindings().stream()
+                        .anyMatch(peer -> !peer.columns().isEmpty())
+                || !mirrored.origin.outdatedTypeColumnIds.isEmpty()) {
+            return;
+        }
+        Set<String> names = mirrored.catalog.bindings().getOrigin(predecessorId).excludedColumnNames();
+        mirrored.origin.excludedColumnNames.addAll(names);
+        for (ColumnSchema column : mirrored.editor.getColumns()) {
+            if (names.contains(column.name()) && !keyColumnIds.contains(column.id())) {
+                mirrored.editor.dropColumn(column.name());
+            }
+        }
     }
 
     /** Another shard can have made the column numeric, which stores an integer with a scale. */
@@ -235,6 +269,13 @@ final class TableReconciler {
             columns.add(new TableBinding.Column(
                     name, DataType.TEXT, 0, "is not published; publish it, or drop the mirrored column"));
         }
+        columnProblems.forEach((columnId, columnProblem) -> {
+            ColumnSchema missing = columnIds.containsValue(columnId) ? null : mirrored.findColumn(columnId);
+            if (missing != null) {
+                String name = mirrored.origin.sourceColumnNames.getOrDefault(columnId, missing.name());
+                columns.add(new TableBinding.Column(name, DataType.TEXT, 0, columnProblem));
+            }
+        });
         columns.sort(Comparator.comparing(TableBinding.Column::name));
         Set<Integer> releasedIds = new HashSet<>(mirrored.releasedColumnIds);
         releasedIds.removeAll(Set.copyOf(columnIds.values()));
@@ -346,7 +387,10 @@ final class TableReconciler {
         return type.kind() == TypeKind.TIMESTAMP
                 && target.type().kind() == TypeKind.TIMESTAMPTZ
                 && hasActiveKind(target.id(), TypeKind.TIMESTAMPTZ)
-                && (old == null || old.type().kind() != TypeKind.TIMESTAMP || UNKNOWN_TIME_ZONE.equals(old.problem()));
+                && (old == null
+                        || old.type().kind() != TypeKind.TIMESTAMP
+                        || UNKNOWN_TIME_ZONE.equals(old.problem())
+                        || UnprovenColumns.isUnproven(old));
     }
 
     /** Skips the sources without a running connector, which could never clear the problem. */

@@ -17,6 +17,7 @@ import io.livemirror.connector.postgres.schema.PublicationReconciler.Result;
 import io.livemirror.connector.postgres.schema.Purge;
 import io.livemirror.connector.postgres.schema.RemovedRange;
 import io.livemirror.connector.postgres.schema.TableMapping;
+import io.livemirror.connector.postgres.schema.UnprovenColumns;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ServerIdentity;
@@ -691,6 +692,8 @@ final class FollowedTables {
         return Objects.requireNonNullElse(origin.findBinding(context.sourceId()), TableBinding.NONE).columns().stream()
                 .filter(column ->
                         column.problem() != null && origin.sourceColumnNames().containsValue(column.name()))
+                // A staged source that lacks a column can still replace the sources that have it.
+                .filter(column -> !UnprovenColumns.isMissing(column))
                 .map(column -> "column \"" + column.name() + "\" " + column.problem())
                 .findFirst()
                 .orElse(null);

@@ -149,7 +149,7 @@ final class MigrationModel {
 
         private final Map<Integer, Integer> reloadCounts = new HashMap<>();
         private Map<String, TableMapping> mappings = Map.of();
-        private int nextOid = 100;
+        private int nextOid = 16384;
 
         Shard(int index) {
             SourceOrigin origin = new SourceOrigin("postgres", "", Map.of(), Map.of(), null, 0);
