@@ -12,7 +12,7 @@ only dropped sources have filled is dropped when a source brings a new one, so i
 
 **Rejected.** Failing every table whose sources are dropped: `DROP SOURCE` promises an empty table. Following the presumed rename: a wrong guess would move grants to another table.
 
-**Left.** A new source shares only names with a dropped one, and the manual now says what follows from that:
+**Left** until [J2](j2-new-source-is-matched-by-names.md). A new source shares only names with a dropped one:
 
 - Columns that have exchanged their names are matched by name, with their views and grants. The renamed table has the columns that the operator had dropped.
 - The old table stays readable if another shard still fills it, or if the new one has another schema or at most half of its column names.
