@@ -18,7 +18,7 @@ public interface ObjectInventory {
     /** Overwrites a small object that nothing reads, which shows whether the store completes writes. */
     void writeProbe() throws IOException;
 
-    /** Lists {@code garbage}, except what backups hold and a checkpoint for each of {@code pinnedTimestamps}. */
+    /** Lists {@code garbage}, except what backups hold and each checkpoint with one of {@code pinnedTimestamps}. */
     DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException;
 
     /** Lists all objects of a dropped source, except what backups hold. */

@@ -19,6 +19,11 @@ public interface SnapshotPin extends AutoCloseable {
         return null;
     }
 
+    /** Returns whether a table is unreadable because of an object that can still be repaired. */
+    default boolean hasRepairableTable() {
+        return false;
+    }
+
     /** Returns the row groups, files and write buffers alike, that can hold rows of the snapshot, oldest first. */
     List<RowGroupView> getRowGroups(int tableId);
 

@@ -152,6 +152,9 @@ public interface SourceStore extends AutoCloseable {
      */
     void enableFeatureLevel2();
 
+    /** Makes each manifest name its committed predecessors, which release 0.4.0 cannot read. Thread-safe. */
+    void enableFeatureLevel3();
+
     /** Reports damage that was found without this store. Thread-safe. */
     void recordDamage(UnreadableFileException error);
 

@@ -17,7 +17,11 @@ public interface StorageEngine extends AutoCloseable {
      */
     SourceStore openStore(int sourceId, @Nullable String checkpointName, StoreListener listener) throws IOException;
 
-    /** Pins {@code timestamp} in a stored checkpoint that holds it, or returns null if none does. Blocks. */
+    /**
+     * Pins {@code timestamp} in a committed checkpoint that holds it, or returns null if none does. Blocks.
+     *
+     * @throws IOException also if the source's store has yet to replay whether such a checkpoint is committed
+     */
     @Nullable
     SnapshotPin pinCheckpoint(int sourceId, long timestamp) throws IOException;
 

@@ -24,9 +24,11 @@ public final class ObjectEnvelope {
     public static final int VALUE_KEYS_VERSION = 3;
     /** The version of a manifest with deferred tables and of a change object, which likewise need feature level 2. */
     public static final int DEFERRAL_VERSION = 3;
+    /** The version of a manifest that names its committed predecessors, which needs feature level 3. */
+    public static final int PREDECESSORS_VERSION = 4;
 
     private static final int MAGIC = 0x4F534D4C;
-    private static final int VERSION = VALUE_KEYS_VERSION;
+    private static final int VERSION = PREDECESSORS_VERSION;
     private static final int OLDEST_VERSION = 1;
     private static final int TRAILER_BYTES = 3 * Integer.BYTES;
 

@@ -57,6 +57,8 @@ public final class CheckpointCoordinator {
     private final MaintenanceScheduler scheduler;
     private final StoreListener listener;
     private final DeferredChanges deferredChanges;
+    private final CommittedCheckpoints committedCheckpoints = new CommittedCheckpoints();
+    private volatile boolean hasFeatureLevel3;
 
     /** Null until the first checkpoint of a term, which cannot extend another uploader's chain. */
     private @Nullable CheckpointChain chain;
@@ -130,8 +132,18 @@ public final class CheckpointCoordinator {
             restorer.restoreState(withIndex);
             deferredChanges.startRecording(restorer.deferUnreadableTables(knownCorruptions));
             role.setCommittedNames(state.getReferencedNames());
+            committedCheckpoints.recordManifest(name, state.getManifest().predecessors());
             committed = new Committed(state);
         }
+    }
+
+    public CommittedCheckpoints getCommittedCheckpoints() {
+        return committedCheckpoints;
+    }
+
+    /** Thread-safe. */
+    public void enableFeatureLevel3() {
+        hasFeatureLevel3 = true;
     }
 
     static ObjectName parseName(String checkpointName) {
@@ -186,6 +198,7 @@ public final class CheckpointCoordinator {
                 needsNewBase || chain == null ? new CheckpointChain(source, term) : chain,
                 last == null ? Map.of() : last.movedFilesByTableId,
                 deferredChanges.captureCut(),
+                hasFeatureLevel3 ? committedCheckpoints.capturePredecessors() : null,
                 listener.describeLogPosition());
         needsNewBase = false;
         isWriting = true;
@@ -224,6 +237,7 @@ public final class CheckpointCoordinator {
 
     public void recordCommit(String checkpointName) {
         unreadName = parseName(checkpointName);
+        committedCheckpoints.recordCommit(unreadName);
         unreadableName = null;
         nextReadNanos = source.clock().getMonotonicNanos();
         if (unreadName.uploadTerm() != role.getTermNumber()) {
@@ -350,6 +364,7 @@ public final class CheckpointCoordinator {
         @Override
         public void install() {
             Committed read = Objects.requireNonNull(result);
+            committedCheckpoints.recordManifest(name, read.state.getManifest().predecessors());
             committed = read;
             hasUnreportedGarbage = true;
             source.objects().getDamageByName().remove(name);
@@ -388,7 +403,7 @@ public final class CheckpointCoordinator {
 
         @Override
         public void prepare() {
-            garbage = state.describeGarbage();
+            garbage = state.describeGarbage(committedCheckpoints);
         }
 
         @Override

@@ -232,8 +232,9 @@ final class CheckpointState {
     }
 
     /** Returns what the commit of this checkpoint makes garbage, in time proportional to its objects. */
-    GarbageObjects describeGarbage() {
-        return new GarbageObjects(name, getFirstRetainedName(), new HashSet<>(referencedNames), manifest.horizon());
+    GarbageObjects describeGarbage(CommittedCheckpoints committedCheckpoints) {
+        return new GarbageObjects(
+                name, getFirstRetainedName(), new HashSet<>(referencedNames), manifest.horizon(), committedCheckpoints);
     }
 
     /** Returns files that keep a mostly replaced pack from being deleted. */

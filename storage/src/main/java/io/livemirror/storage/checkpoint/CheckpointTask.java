@@ -37,6 +37,7 @@ final class CheckpointTask implements Task {
     private final List<FileWriteTask> flushes;
     private final CheckpointChain chain;
     private final DeferredChanges.Cut deferredCut;
+    private final CommittedCheckpoints.@Nullable Predecessors predecessors;
     private @Nullable ObjectName name;
     private int installedCount;
     private boolean areSnapshotsClosed;
@@ -49,7 +50,9 @@ final class CheckpointTask implements Task {
             CheckpointChain chain,
             Map<Integer, List<RangeObject>> movedFilesByTableId,
             DeferredChanges.Cut deferredCut,
+            CommittedCheckpoints.@Nullable Predecessors predecessors,
             byte[] logPosition) {
+        this.predecessors = predecessors;
         this.deferredCut = deferredCut;
         this.chain = chain;
         this.logPosition = logPosition;
@@ -103,7 +106,8 @@ final class CheckpointTask implements Task {
                         .sorted()
                         .toList(),
                 List.of(),
-                deferrals);
+                deferrals,
+                predecessors);
         name = objects.uploadJson(manifest, manifest.chooseFormatVersion(), term, ObjectName.Kind.CHECKPOINT);
         // The first file has missed the deletions of all later uploads, which would make the install take milliseconds.
         flushes.forEach(FileWriteTask::copyNewDeletions);

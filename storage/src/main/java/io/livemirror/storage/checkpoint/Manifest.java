@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root object of a checkpoint: one cut of all tables of a source. Its files hold every row that is not deleted at
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
  * @param deletionObjects oldest first
  * @param listingObjects the {@link Listing}s that add up to the tables, oldest first
  * @param deferrals the tables that the listings call unreadable, but whose rows have not been discarded
+ * @param predecessors is null below feature level 3
  * @param tables is what version 1 has instead of {@code listingObjects}
  */
 record Manifest(
@@ -32,7 +34,8 @@ record Manifest(
         List<ObjectName> listingObjects,
         List<Integer> droppedTableIds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Listing.Entry> tables,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Deferral> deferrals) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Deferral> deferrals,
+        @JsonInclude(JsonInclude.Include.NON_NULL) CommittedCheckpoints.@Nullable Predecessors predecessors) {
     Manifest {
         deferrals = Objects.requireNonNullElse(deferrals, List.of());
         listingObjects = Objects.requireNonNullElse(listingObjects, List.of());
@@ -56,6 +59,9 @@ record Manifest(
     }
 
     int chooseFormatVersion() {
+        if (predecessors != null) {
+            return ObjectEnvelope.PREDECESSORS_VERSION;
+        }
         return deferrals.isEmpty() ? ObjectEnvelope.BASE_VERSION : ObjectEnvelope.DEFERRAL_VERSION;
     }
 

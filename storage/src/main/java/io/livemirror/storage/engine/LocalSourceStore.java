@@ -13,6 +13,7 @@ import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.checkpoint.CheckpointCoordinator;
+import io.livemirror.storage.checkpoint.CommittedCheckpoints;
 import io.livemirror.storage.checkpoint.DeferredChanges;
 import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.maintenance.IndexLoader;
@@ -99,6 +100,10 @@ final class LocalSourceStore implements SourceStore {
     void restoreCheckpoint(String checkpointName, boolean withIndex, Map<Integer, TableCorruption> knownCorruptions)
             throws IOException {
         IoClass.MAINTENANCE.runAction(() -> checkpoints.restoreCheckpoint(checkpointName, withIndex, knownCorruptions));
+    }
+
+    CommittedCheckpoints getCommittedCheckpoints() {
+        return checkpoints.getCommittedCheckpoints();
     }
 
     SourceTables getTables() {
@@ -243,6 +248,11 @@ final class LocalSourceStore implements SourceStore {
         if (!context.hasFeatureLevel2().get()) {
             context.hasFeatureLevel2().set(true);
         }
+    }
+
+    @Override
+    public void enableFeatureLevel3() {
+        checkpoints.enableFeatureLevel3();
     }
 
     @Override

@@ -79,6 +79,11 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     }
 
     @Override
+    public boolean hasRepairableTable() {
+        return registry.hasRepairableTable();
+    }
+
+    @Override
     public List<RowGroupView> getRowGroups(int tableId) {
         TableVersion table = findTable(tableId);
         return table == null

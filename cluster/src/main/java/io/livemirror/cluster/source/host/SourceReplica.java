@@ -189,6 +189,9 @@ final class SourceReplica {
             if (store != null && node.getCatalog().features().hasLevel2()) {
                 store.enableFeatureLevel2();
             }
+            if (store != null && node.getCatalog().features().hasLevel3()) {
+                store.enableFeatureLevel3();
+            }
             session.setBackupWait(node.getHoldDurationMicros());
             session.advanceReplay(control, computeHorizon(store));
             publishStore(session.findCurrentStore());

@@ -35,6 +35,8 @@ final class ReplicaPins {
     private static final class RestoredCheckpoint {
         final SequencedSet<Hold> holds = new LinkedHashSet<>();
         long readMicros;
+        /** Is set at the first read of a checkpoint with an unreadable table. */
+        long expiryMicros = Long.MAX_VALUE;
     }
 
     /** One leased timestamp. */
@@ -117,9 +119,18 @@ final class ReplicaPins {
         }
     }
 
-    /** Adds a reader to the hold's pin, or to a new one in a restored checkpoint. Returns null if that needs a restore. */
+    /**
+     * Adds a reader to the hold's pin, or to a new one in a restored checkpoint. Returns null if that needs a restore. A checkpoint
+     * with an unreadable table serves only the attempts of the query that waited for it, because its object may be repaired.
+     */
     @Nullable
     PinResult tryAddReader(Hold hold, long timestampMicros, long nowMicros) {
+        List<Hold> expiredHolds = checkpoints.stream()
+                .filter(checkpoint -> nowMicros >= checkpoint.expiryMicros
+                        && checkpoint.holds.stream().allMatch(other -> other.isDurable))
+                .flatMap(checkpoint -> checkpoint.holds.stream())
+                .toList();
+        expiredHolds.forEach(this::releasePin);
         for (var iterator = checkpoints.iterator(); hold.pin == null && hold.isDurable && iterator.hasNext(); ) {
             RestoredCheckpoint checkpoint = iterator.next();
             SnapshotPin pin =
@@ -129,7 +140,13 @@ final class ReplicaPins {
             }
         }
         recordRead(hold, nowMicros);
-        return hold.pin == null ? null : hold.pin.addReader();
+        if (hold.pin == null) {
+            return null;
+        }
+        if (hold.checkpoint != null && hold.pin.pin.hasRepairableTable()) {
+            hold.checkpoint.expiryMicros = Math.min(hold.checkpoint.expiryMicros, nowMicros + MIN_IDLE_MICROS);
+        }
+        return hold.pin.addReader();
     }
 
     void addRestoredPin(Hold hold, SnapshotPin pin, long nowMicros) {

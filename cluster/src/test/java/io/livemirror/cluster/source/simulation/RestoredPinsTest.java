@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.cluster.source.pin.PinResult;
 import io.livemirror.cluster.source.pin.SnapshotLease;
+import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.snapshot.Pin;
 import io.livemirror.storage.snapshot.TableVersion;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -60,6 +63,36 @@ class RestoredPinsTest {
                 cluster.scheduler.runFor(2 * Scheduler.SECOND);
             }
         }
+    }
+
+    @Test
+    void checkpointWithAnUnreadableTableIsRestoredAgain() throws IOException {
+        cluster.raiseFeatureLevel();
+        leaseSnapshotsAndRestart(true);
+        cluster.hasCorruptObject = true;
+        Map<String, byte[]> contentsByKey = new TreeMap<>();
+        for (String key : cluster.objectStore.list(ObjectName.formatPrefix(sourceId))) {
+            if (!ObjectName.parseKey(sourceId, key).isCheckpointMetadata()) {
+                contentsByKey.put(key, cluster.objectStore.get(key));
+                cluster.getNode(1).objectStore.delete(key);
+            }
+        }
+        long timestampMicros = leasesBySequence.get(1L).timestampMicros();
+        cluster.waitUntil("the pin reports a missing data file", () -> {
+            if (getPins(1).pinSource(sourceId, timestampMicros) instanceof PinResult.Pinned pinned) {
+                assertThat(pinned.pin().findCorruption(cluster.getSchema().id()))
+                        .contains("missing");
+                pinned.release().run();
+                return true;
+            }
+            return false;
+        });
+
+        contentsByKey.forEach(
+                (key, content) -> cluster.objectStore.reliableStore.put(key, MemorySegment.ofArray(content)));
+        cluster.scheduler.runFor(2 * Scheduler.SECOND);
+
+        checkSnapshot(1);
     }
 
     private void leaseSnapshotsAndRestart(boolean waitsForEachCheckpoint) {
