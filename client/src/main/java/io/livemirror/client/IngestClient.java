@@ -6,6 +6,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.ingest.IngestMessage.Description;
 import io.livemirror.protocol.ingest.IngestMessage.Failure;
+import io.livemirror.protocol.ingest.SenderKind;
 import io.livemirror.protocol.transport.EventLoops;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -93,8 +94,20 @@ public final class IngestClient implements AutoCloseable {
     }
 
     public SourceWriter openSource(String sourceName, ProgressListener listener) {
-        SourceSender sender =
-                new SourceSender(sourceName, fetchDescription(sourceName).directory(), options, senderLoop, listener);
+        return openWriter(sourceName, SenderKind.CHANGE_LOG, listener);
+    }
+
+    /**
+     * Like {@link #openSource}, for transactions that are not in the source's change log, and so continue after the saved
+     * sequence. The cluster refuses their sequences from the source's sender, instead of skipping them as redelivered.
+     */
+    public SourceWriter openSourceForLoad(String sourceName) {
+        return openWriter(sourceName, SenderKind.FILE_LOAD, (_, _) -> {});
+    }
+
+    private SourceWriter openWriter(String sourceName, SenderKind senderKind, ProgressListener listener) {
+        SourceSender sender = new SourceSender(
+                sourceName, senderKind, fetchDescription(sourceName).directory(), options, senderLoop, listener);
         sender.open();
         return new SourceWriter(sender);
     }

@@ -6,6 +6,8 @@ import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.BatchPart;
 import io.livemirror.protocol.ingest.EpochSender;
 import io.livemirror.protocol.ingest.IngestMessage;
+import io.livemirror.protocol.ingest.LoadedSequences;
+import io.livemirror.protocol.ingest.SenderKind;
 import io.livemirror.protocol.ingest.StreamMessage;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -30,11 +32,13 @@ final class SourceSender implements EpochSender.Listener {
     private boolean isScheduled;
     private boolean isRestartDue;
     private volatile long wallOffsetMicros;
+    private volatile LoadedSequences loadedSequences = LoadedSequences.NONE;
     private volatile long savedSequence;
     private volatile long watermarkMicros = Long.MIN_VALUE;
 
     SourceSender(
             String sourceName,
+            SenderKind senderKind,
             IngestMessage.Directory directory,
             ClientOptions options,
             SenderLoop loop,
@@ -48,7 +52,12 @@ final class SourceSender implements EpochSender.Listener {
         if (!loop.matchCluster(directory)) {
             throw createOtherClusterError();
         }
-        sender = new EpochSender(directory.sourceId(), new SecureRandom().nextLong() | 1, loop, this);
+        sender = new EpochSender(
+                directory.sourceId(),
+                new SecureRandom().nextLong() | 1,
+                directory.featureLevel() >= 3 ? senderKind : SenderKind.UNSPECIFIED,
+                loop,
+                this);
     }
 
     private SourceSender(SourceSender previous) {
@@ -88,6 +97,10 @@ final class SourceSender implements EpochSender.Listener {
 
     long getSavedSequence() {
         return savedSequence;
+    }
+
+    LoadedSequences getLoadedSequences() {
+        return loadedSequences;
     }
 
     long getWatermark() {
@@ -182,6 +195,7 @@ final class SourceSender implements EpochSender.Listener {
 
     @Override
     public void onOpened(StreamMessage.Opened opened) {
+        loadedSequences = opened.loadedSequences();
         wallOffsetMicros = opened.wallMicros() - loop.getMicros();
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.client;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import java.time.Duration;
@@ -53,6 +54,15 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
     @Override
     public void close() {
         sender.close();
+    }
+
+    /** The nodes check this too, but a caller may omit a transaction that it considers saved. */
+    @Override
+    protected void checkSequence(long sequence) {
+        LivemirrorException conflict = sender.getLoadedSequences().findConflict(sequence, sequence);
+        if (conflict != null) {
+            throw conflict;
+        }
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.objectstore.MemoryObjectStore;
+import io.livemirror.protocol.ingest.LoadedSequences;
 import io.livemirror.storage.CheckpointContents;
 import java.io.IOException;
 import java.util.HashMap;
@@ -177,7 +178,8 @@ class CutSelectionTest {
         catalog.tables().forEach((id, table) -> versions.put(id, table.schema().version()));
         SourceProgress progress = new SourceProgress(
                 sequence, sequence, sequence, sequence, SourceProgress.INITIAL.contact(), SenderPosition.NONE);
-        SourceState state = new SourceState(progress, false, false, catalog.version(), versions, Epoch.NONE);
+        SourceState state =
+                new SourceState(progress, false, false, catalog.version(), versions, Epoch.NONE, LoadedSequences.NONE);
         byte[] snapshot = SourceEntryCodec.encodeSnapshot(
                 new SourceSnapshot(state, "1-%d.checkpoint".formatted(++checkpointCount)));
         reports.put(sourceId, new CheckpointReport(sourceId, snapshot, sequence, sequence, false));

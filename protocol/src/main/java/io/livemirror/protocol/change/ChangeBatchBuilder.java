@@ -80,6 +80,7 @@ public class ChangeBatchBuilder {
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE, "sequence=%d is not positive".formatted(sequence));
         }
+        checkSequence(sequence);
         if (sequence != firstSequence + transactionCount || mayBeRefused(commitTimestampMicros)) {
             flush();
             firstSequence = sequence;
@@ -88,6 +89,9 @@ public class ChangeBatchBuilder {
         addTransaction(commitTimestampMicros);
         isInTransaction = true;
     }
+
+    /** Throws a {@link LivemirrorException} if no transaction may begin with {@code sequence}. */
+    protected void checkSequence(long sequence) {}
 
     public final void insert(ChangeRow row) {
         TableBuffer table = prepareTable(row.getSchema());

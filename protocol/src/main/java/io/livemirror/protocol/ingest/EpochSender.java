@@ -23,6 +23,7 @@ public final class EpochSender {
 
     private final int sourceId;
     private final long senderId;
+    private final SenderKind senderKind;
     private final SenderNetwork network;
     private final Listener listener;
     private final int rank;
@@ -59,9 +60,10 @@ public final class EpochSender {
     }
 
     /** {@code senderId} is random and not 0. */
-    public EpochSender(int sourceId, long senderId, SenderNetwork network, Listener listener) {
+    public EpochSender(int sourceId, long senderId, SenderKind senderKind, SenderNetwork network, Listener listener) {
         this.sourceId = sourceId;
         this.senderId = senderId;
+        this.senderKind = senderKind;
         this.network = network;
         this.listener = listener;
         rank = network.getDeliveryController().assignRank();
@@ -71,7 +73,7 @@ public final class EpochSender {
 
     /** Returns a sender without batches that replaces this closed one, and is fenced whenever this one would be. */
     public EpochSender createSuccessor(Listener successorListener) {
-        EpochSender successor = new EpochSender(sourceId, senderId, network, successorListener);
+        EpochSender successor = new EpochSender(sourceId, senderId, senderKind, network, successorListener);
         successor.generation = generation;
         successor.attemptNumber = attemptNumber + 1;
         successor.hasOpened = hasOpened;
@@ -133,7 +135,7 @@ public final class EpochSender {
         }
         if (epoch == null) {
             Envelope request = addressMessage(new StreamMessage.OpenRequest(
-                    generation, attemptNumber, hasOpened, streamId, buffer.getAcknowledgedBatchCount()));
+                    generation, attemptNumber, hasOpened, streamId, buffer.getAcknowledgedBatchCount(), senderKind));
             unaskedIds.removeIf(nodeId -> network.trySend(nodeId, request));
         }
     }

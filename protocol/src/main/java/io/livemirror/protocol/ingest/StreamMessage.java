@@ -16,8 +16,19 @@ public sealed interface StreamMessage {
      * @param hasOpened whether the sender has had an epoch, after which it never takes another generation
      * @param streamId the stream to resume after at least {@code savedBatchCount} batches, or 0
      */
-    record OpenRequest(long generation, long attemptNumber, boolean hasOpened, long streamId, long savedBatchCount)
-            implements StreamMessage {}
+    record OpenRequest(
+            long generation,
+            long attemptNumber,
+            boolean hasOpened,
+            long streamId,
+            long savedBatchCount,
+            SenderKind senderKind)
+            implements StreamMessage {
+        public OpenRequest(
+                long generation, long attemptNumber, boolean hasOpened, long streamId, long savedBatchCount) {
+            this(generation, attemptNumber, hasOpened, streamId, savedBatchCount, SenderKind.UNSPECIFIED);
+        }
+    }
 
     /** Names the generation with which a new sender supersedes the current one. */
     record Offer(long generation) implements StreamMessage {}
@@ -31,6 +42,7 @@ public sealed interface StreamMessage {
      * @param streamId equals {@code epochId} if the epoch starts a stream
      * @param batchCount how many batches of the stream are saved
      * @param memberIds starts with the leader
+     * @param loadedSequences is empty unless the sender is a {@link SenderKind#CHANGE_LOG}
      */
     record Opened(
             long attemptNumber,
@@ -42,7 +54,8 @@ public sealed interface StreamMessage {
             long watermarkMicros,
             long wallMicros,
             int windowBytes,
-            List<Integer> memberIds)
+            List<Integer> memberIds,
+            LoadedSequences loadedSequences)
             implements StreamMessage {}
 
     /** One item. A number is never used for other bytes. {@code numberedMicros} is on the sender's monotonic clock. */

@@ -6,6 +6,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,13 +24,16 @@ final class StreamMessageCodec {
     private static final byte REFUSED = 10;
     private static final byte ENDED = 11;
     private static final byte REJECTED = 12;
+    private static final byte CHANGE_LOG_OPEN_REQUEST = 13;
+    private static final byte FILE_LOAD_OPEN_REQUEST = 14;
+    private static final byte OPENED_AFTER_LOAD = 15;
 
     private StreamMessageCodec() {}
 
     static void writeMessage(StreamMessage message, ByteBuf output) {
         switch (message) {
             case StreamMessage.OpenRequest openRequest ->
-                output.writeByte(OPEN_REQUEST)
+                output.writeByte(getOpenRequestType(openRequest.senderKind()))
                         .writeLong(openRequest.generation())
                         .writeLong(openRequest.attemptNumber())
                         .writeBoolean(openRequest.hasOpened())
@@ -41,7 +45,8 @@ final class StreamMessageCodec {
                 writeIds(output, redirect.nodeIds());
             }
             case StreamMessage.Opened opened -> {
-                output.writeByte(OPENED)
+                LoadedSequences loadedSequences = opened.loadedSequences();
+                output.writeByte(loadedSequences.ranges().isEmpty() ? OPENED : OPENED_AFTER_LOAD)
                         .writeLong(opened.attemptNumber())
                         .writeLong(opened.epochId())
                         .writeLong(opened.term())
@@ -52,6 +57,13 @@ final class StreamMessageCodec {
                         .writeLong(opened.wallMicros())
                         .writeInt(opened.windowBytes());
                 writeIds(output, opened.memberIds());
+                if (!loadedSequences.ranges().isEmpty()) {
+                    writeBytes(
+                            output,
+                            loadedSequences
+                                    .encode(ByteBuffer.allocate(loadedSequences.countEncodedBytes()))
+                                    .array());
+                }
             }
             case StreamMessage.Item item -> {
                 output.writeByte(ITEM)
@@ -106,12 +118,12 @@ final class StreamMessageCodec {
     static StreamMessage readMessage(ByteBuf input) {
         byte type = input.readByte();
         return switch (type) {
-            case OPEN_REQUEST ->
-                new StreamMessage.OpenRequest(
-                        input.readLong(), input.readLong(), input.readBoolean(), input.readLong(), input.readLong());
+            case OPEN_REQUEST -> readOpenRequest(input, SenderKind.UNSPECIFIED);
+            case CHANGE_LOG_OPEN_REQUEST -> readOpenRequest(input, SenderKind.CHANGE_LOG);
+            case FILE_LOAD_OPEN_REQUEST -> readOpenRequest(input, SenderKind.FILE_LOAD);
             case OFFER -> new StreamMessage.Offer(input.readLong());
             case REDIRECT -> new StreamMessage.Redirect(readIds(input));
-            case OPENED ->
+            case OPENED, OPENED_AFTER_LOAD ->
                 new StreamMessage.Opened(
                         input.readLong(),
                         input.readLong(),
@@ -122,7 +134,10 @@ final class StreamMessageCodec {
                         input.readLong(),
                         input.readLong(),
                         input.readInt(),
-                        readIds(input));
+                        readIds(input),
+                        type == OPENED
+                                ? LoadedSequences.NONE
+                                : LoadedSequences.decode(ByteBuffer.wrap(readBytes(input))));
             case ITEM ->
                 new StreamMessage.Item(
                         input.readLong(), input.readLong(), input.readLong(), input.readByte(), readBytes(input));
@@ -145,6 +160,24 @@ final class StreamMessageCodec {
             default ->
                 throw new LivemirrorException(SqlState.PROTOCOL_VIOLATION, "unknown stream message type=" + type);
         };
+    }
+
+    private static byte getOpenRequestType(SenderKind senderKind) {
+        return switch (senderKind) {
+            case UNSPECIFIED -> OPEN_REQUEST;
+            case CHANGE_LOG -> CHANGE_LOG_OPEN_REQUEST;
+            case FILE_LOAD -> FILE_LOAD_OPEN_REQUEST;
+        };
+    }
+
+    private static StreamMessage.OpenRequest readOpenRequest(ByteBuf input, SenderKind senderKind) {
+        return new StreamMessage.OpenRequest(
+                input.readLong(),
+                input.readLong(),
+                input.readBoolean(),
+                input.readLong(),
+                input.readLong(),
+                senderKind);
     }
 
     private static void writeBytes(ByteBuf output, byte[] bytes) {

@@ -62,7 +62,7 @@ public final class FileLoader {
                     "table \"%s\" has been dropped or renamed while the files were checked; run the load again"
                             .formatted(table.formatName()));
         }
-        try (SourceWriter writer = client.openSource(sourceName)) {
+        try (SourceWriter writer = client.openSourceForLoad(sourceName)) {
             sendRows(writer, current, files);
             return new Result(rowCount, writer.getSavedSequence());
         }

@@ -14,6 +14,7 @@ import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.objectstore.MemoryObjectStore;
+import io.livemirror.protocol.ingest.LoadedSequences;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +102,7 @@ class BackupChooserTest {
                 SourceProgress.INITIAL.contact(),
                 SourceProgress.INITIAL.position());
         return SourceEntryCodec.encodeSnapshot(new SourceSnapshot(
-                new SourceState(progress, false, false, 0, Map.of(), SourceState.INITIAL.epoch()), null));
+                new SourceState(progress, false, false, 0, Map.of(), SourceState.INITIAL.epoch(), LoadedSequences.NONE),
+                null));
     }
 }

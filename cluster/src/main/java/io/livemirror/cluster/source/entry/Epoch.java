@@ -18,7 +18,7 @@ public record Epoch(
         long batchCount,
         Fragments fragments) {
     public static final Epoch NONE =
-            new Epoch(new SourceEntry.Open(0, 0, 0, 0, 0, 0, 0), true, 0, 0, -1, Fragments.NONE);
+            new Epoch(new SourceEntry.Open(0, 0, 0, 0, 0, 0, 0, false), true, 0, 0, -1, Fragments.NONE);
     static final int OPEN_BYTES = 7 * Long.BYTES;
     static final int MAX_ENCODED_BYTES = OPEN_BYTES + 1 + 3 * Long.BYTES + Fragments.MAX_ENCODED_BYTES;
 
@@ -53,9 +53,9 @@ public record Epoch(
         fragments.encode(target.putLong(itemCount).putLong(controlCount).putLong(batchCount));
     }
 
-    static Epoch decode(ByteBuffer source) {
+    static Epoch decode(ByteBuffer source, boolean isFileLoad) {
         return new Epoch(
-                decodeOpen(source),
+                decodeOpen(source, isFileLoad),
                 Fields.getBoolean(source),
                 source.getLong(),
                 source.getLong(),
@@ -71,7 +71,7 @@ public record Epoch(
         return target.putLong(open.attemptNumber()).putLong(open.streamId()).putLong(open.secret());
     }
 
-    static SourceEntry.Open decodeOpen(ByteBuffer source) {
+    static SourceEntry.Open decodeOpen(ByteBuffer source, boolean isFileLoad) {
         return new SourceEntry.Open(
                 source.getLong(),
                 source.getLong(),
@@ -79,7 +79,8 @@ public record Epoch(
                 source.getLong(),
                 source.getLong(),
                 source.getLong(),
-                source.getLong());
+                source.getLong(),
+                isFileLoad);
     }
 
     private Epoch addBatches(int count, Fragments newFragments) {

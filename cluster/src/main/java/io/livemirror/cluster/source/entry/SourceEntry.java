@@ -60,8 +60,17 @@ public sealed interface SourceEntry {
      * @param term the epoch ends with this Raft term at the latest
      * @param senderId is 0 for a sender inside the leader's process
      * @param secret authenticates the control entries that pass through the sender, which never learns it
+     * @param isFileLoad whether the epoch's transactions are added to {@link SourceState#loadedSequences}
      */
-    record Open(long epochId, long term, long senderId, long generation, long attemptNumber, long streamId, long secret)
+    record Open(
+            long epochId,
+            long term,
+            long senderId,
+            long generation,
+            long attemptNumber,
+            long streamId,
+            long secret,
+            boolean isFileLoad)
             implements SourceEntry {}
 
     /** Ends an epoch. */

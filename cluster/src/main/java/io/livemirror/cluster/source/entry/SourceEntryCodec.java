@@ -8,6 +8,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.log.raft.DigestFormat;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.wal.Fields;
+import io.livemirror.protocol.ingest.LoadedSequences;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +31,9 @@ public final class SourceEntryCodec {
 
     /** Likewise, of a {@link SourceEntry.Tables} that {@linkplain SourceEntry.Tables#hasValueKeys needs it}. */
     private static final byte VALUE_KEYS_VERSION = 3;
+
+    /** The version of a file load's Open entry, and of each snapshot with a load. It needs feature level 3. */
+    private static final byte FILE_LOAD_VERSION = 4;
 
     private static final byte CHANGES = 1;
     private static final byte ABANDON = 2;
@@ -80,7 +84,9 @@ public final class SourceEntryCodec {
                 yield target;
             }
             case SourceEntry.Part part -> allocate(PART, 1).put((byte) (part.first() ? 1 : 0));
-            case SourceEntry.Open open -> Epoch.encodeOpen(open, allocate(OPEN, Epoch.OPEN_BYTES));
+            case SourceEntry.Open open ->
+                Epoch.encodeOpen(open, allocate(OPEN, Epoch.OPEN_BYTES))
+                        .put(0, open.isFileLoad() ? FILE_LOAD_VERSION : VERSION);
             case SourceEntry.Close _ -> allocate(CLOSE, 0);
             case SourceEntry.Skip skip -> allocate(SKIP, 1).put((byte) (skip.insideTransaction() ? 1 : 0));
             case SourceEntry.Barrier _ -> allocate(BARRIER, 0);
@@ -96,7 +102,9 @@ public final class SourceEntryCodec {
 
     public static byte[] encodeOpen(SourceEntry.Open open, boolean startsDigests) {
         byte[] header = encode(open);
-        header[0] = startsDigests ? DIGEST_VERSION : VERSION;
+        if (startsDigests && !open.isFileLoad()) {
+            header[0] = DIGEST_VERSION;
+        }
         return header;
     }
 
@@ -126,7 +134,7 @@ public final class SourceEntryCodec {
                         header[0] >= VALUE_KEYS_VERSION);
             case CHECKPOINT -> new SourceEntry.Checkpoint(source.getLong(), getText(source));
             case PART -> new SourceEntry.Part(Fields.getBoolean(source));
-            case OPEN -> Epoch.decodeOpen(source);
+            case OPEN -> Epoch.decodeOpen(source, header[0] == FILE_LOAD_VERSION);
             case CLOSE -> new SourceEntry.Close();
             case SKIP -> new SourceEntry.Skip(Fields.getBoolean(source));
             case BARRIER -> new SourceEntry.Barrier();
@@ -139,34 +147,38 @@ public final class SourceEntryCodec {
     }
 
     public static byte[] encodeSnapshot(SourceSnapshot snapshot) {
+        return encodeSnapshot(snapshot, 0);
+    }
+
+    /** Also encodes the {@code digest} of the last entry that the snapshot replaces, which is 0 if that has none. */
+    public static byte[] encodeSnapshot(SourceSnapshot snapshot, long digest) {
         SourceState state = snapshot.state();
         byte[] name = Objects.requireNonNullElse(snapshot.checkpointName(), "").getBytes(StandardCharsets.UTF_8);
         int intCount = 2 + 2 * state.tableVersions().size();
-        ByteBuffer target = ByteBuffer.allocate(3
+        ByteBuffer target = ByteBuffer.allocate(4
                 + SourceProgress.ENCODED_BYTES
                 + Epoch.MAX_ENCODED_BYTES
-                + Long.BYTES
+                + state.loadedSequences().countEncodedBytes()
+                + 2 * Long.BYTES
                 + intCount * Integer.BYTES
                 + name.length);
-        state.progress().encode(target.put(VERSION));
+        boolean isFileLoad = state.epoch().open().isFileLoad();
+        if (isFileLoad || !state.loadedSequences().ranges().isEmpty()) {
+            Fields.putBoolean(target.put(FILE_LOAD_VERSION), isFileLoad);
+            state.loadedSequences().encode(target);
+        } else {
+            target.put(digest == 0 ? VERSION : DIGEST_VERSION);
+        }
+        state.progress().encode(target);
         Fields.putBoolean(target, state.insideTransaction());
         Fields.putBoolean(target, state.finished());
         TableVersions.encode(target.putLong(state.catalogVersion()), state.tableVersions());
         state.epoch().encode(target);
         Fields.putBytes(target, name);
+        if (target.get(0) >= DIGEST_VERSION) {
+            target.putLong(digest);
+        }
         return Arrays.copyOf(target.array(), target.position());
-    }
-
-    /** Also encodes the {@code digest} of the last entry that the snapshot replaces, unless that is 0. */
-    public static byte[] encodeSnapshot(SourceSnapshot snapshot, long digest) {
-        byte[] data = encodeSnapshot(snapshot);
-        return digest == 0
-                ? data
-                : ByteBuffer.allocate(data.length + Long.BYTES)
-                        .put(data)
-                        .putLong(digest)
-                        .put(0, DIGEST_VERSION)
-                        .array();
     }
 
     public static SourceSnapshot decodeSnapshot(byte[] data) {
@@ -174,13 +186,17 @@ public final class SourceEntryCodec {
             return new SourceSnapshot(SourceState.INITIAL, null);
         }
         ByteBuffer source = openVersioned(data);
+        boolean hasLoad = data[0] >= FILE_LOAD_VERSION;
+        boolean isFileLoad = hasLoad && Fields.getBoolean(source);
+        LoadedSequences loadedSequences = hasLoad ? LoadedSequences.decode(source) : LoadedSequences.NONE;
         SourceState state = new SourceState(
                 SourceProgress.decode(source),
                 Fields.getBoolean(source),
                 Fields.getBoolean(source),
                 source.getLong(),
                 TableVersions.decode(source),
-                data[0] == 1 ? Epoch.NONE : Epoch.decode(source));
+                data[0] == 1 ? Epoch.NONE : Epoch.decode(source, isFileLoad),
+                loadedSequences);
         String name = getText(source);
         return new SourceSnapshot(state, name.isEmpty() ? null : name);
     }
@@ -217,7 +233,7 @@ public final class SourceEntryCodec {
     private static ByteBuffer openVersioned(byte[] encoded) {
         ByteBuffer source = ByteBuffer.wrap(encoded);
         byte version = source.get();
-        if (version < 1 || version > DIGEST_VERSION) {
+        if (version < 1 || version > FILE_LOAD_VERSION) {
             throw LivemirrorException.createUnsupported("a log entry with formatVersion=" + version);
         }
         return source;
@@ -251,7 +267,7 @@ public final class SourceEntryCodec {
 
         @Override
         public long readSnapshotDigest(byte[] data) {
-            return data.length > 0 && data[0] == DIGEST_VERSION
+            return data.length > 0 && data[0] >= DIGEST_VERSION
                     ? ByteBuffer.wrap(data).getLong(data.length - Long.BYTES)
                     : 0;
         }

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.entry;
 
 import io.livemirror.log.raft.GroupLog;
+import io.livemirror.protocol.ingest.LoadedSequences;
 import java.util.Map;
 
 /**
@@ -15,23 +16,37 @@ public record SourceState(
         boolean finished,
         long catalogVersion,
         Map<Integer, Integer> tableVersions,
-        Epoch epoch) {
+        Epoch epoch,
+        LoadedSequences loadedSequences) {
     public static final SourceState INITIAL =
-            new SourceState(SourceProgress.INITIAL, false, false, 0, Map.of(), Epoch.NONE);
+            new SourceState(SourceProgress.INITIAL, false, false, 0, Map.of(), Epoch.NONE, LoadedSequences.NONE);
 
     public SourceState apply(SourceEntry entry) {
         Epoch next = epoch.apply(entry);
         return switch (entry) {
             case SourceEntry.Changes changes ->
                 new SourceState(
-                        changes.progress(), changes.incomplete(), finished, catalogVersion, tableVersions, next);
+                        changes.progress(),
+                        changes.incomplete(),
+                        finished,
+                        catalogVersion,
+                        tableVersions,
+                        next,
+                        extendLoadedSequences(changes.progress().sequence()));
             case SourceEntry.Part _ -> withEpoch(next, true);
             case SourceEntry.Skip _, SourceEntry.Abandon _ ->
                 withEpoch(next, next.fragments().count() > 0);
-            case SourceEntry.Finish _ -> new SourceState(progress, false, true, catalogVersion, tableVersions, next);
+            case SourceEntry.Finish _ ->
+                new SourceState(progress, false, true, catalogVersion, tableVersions, next, loadedSequences);
             case SourceEntry.Tables tables ->
                 new SourceState(
-                        progress, insideTransaction, finished, tables.catalogVersion(), tables.tableVersions(), next);
+                        progress,
+                        insideTransaction,
+                        finished,
+                        tables.catalogVersion(),
+                        tables.tableVersions(),
+                        next,
+                        loadedSequences);
             default -> withEpoch(next, insideTransaction);
         };
     }
@@ -48,7 +63,14 @@ public record SourceState(
         return state;
     }
 
+    private LoadedSequences extendLoadedSequences(long lastSequence) {
+        return epoch.open().isFileLoad() && lastSequence > progress.sequence()
+                ? loadedSequences.appendRange(progress.sequence() + 1, lastSequence)
+                : loadedSequences;
+    }
+
     private SourceState withEpoch(Epoch newEpoch, boolean isInsideTransaction) {
-        return new SourceState(progress, isInsideTransaction, finished, catalogVersion, tableVersions, newEpoch);
+        return new SourceState(
+                progress, isInsideTransaction, finished, catalogVersion, tableVersions, newEpoch, loadedSequences);
     }
 }

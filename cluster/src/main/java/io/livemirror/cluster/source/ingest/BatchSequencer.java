@@ -114,6 +114,13 @@ final class BatchSequencer {
                     SqlState.DATA_EXCEPTION,
                     "sequence gap: received %s, expected sequence %d".formatted(subject, progress.sequence() + 1));
         }
+        // A load resends its own transactions after a failover.
+        LivemirrorException conflict = tail.epoch().open().isFileLoad()
+                ? null
+                : tail.loadedSequences().findConflict(batch.firstSequence(), batch.firstSequence() + startIndex - 1);
+        if (conflict != null) {
+            return conflict;
+        }
         long latestMicros = Math.max(progress.commitMicros(), progress.watermarkMicros());
         for (int index = 0; index < startIndex; index++) {
             if (timestamps[index] > latestMicros) {

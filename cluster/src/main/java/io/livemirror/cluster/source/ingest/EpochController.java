@@ -9,6 +9,8 @@ import io.livemirror.log.raft.OpenTransaction;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.TransactionVerdict;
 import io.livemirror.log.wal.LogEntry;
+import io.livemirror.protocol.ingest.LoadedSequences;
+import io.livemirror.protocol.ingest.SenderKind;
 import io.livemirror.protocol.ingest.StreamMessage;
 import java.util.Comparator;
 import java.util.List;
@@ -262,7 +264,8 @@ final class EpochController {
     }
 
     private void openEpoch(RemoteStream stream) {
-        SourceEntry.Open open = appendOpen(stream.senderId, Objects.requireNonNull(stream.request));
+        StreamMessage.OpenRequest request = Objects.requireNonNull(stream.request);
+        SourceEntry.Open open = appendOpen(stream.senderId, request);
         openIndex = group.getLog().getLastIndex();
         waitStartMicros = 0;
         hasRequestedClose = false;
@@ -281,7 +284,10 @@ final class EpochController {
                 progress.watermarkMicros(),
                 environment.clock().getWallMicros(),
                 RemoteStream.computeWindowBytes(group),
-                memberIds);
+                memberIds,
+                request.senderKind() == SenderKind.CHANGE_LOG
+                        ? tail.getState().loadedSequences()
+                        : LoadedSequences.NONE);
     }
 
     private SourceEntry.Open appendOpen(long senderId, StreamMessage.OpenRequest request) {
@@ -299,7 +305,8 @@ final class EpochController {
                 request.generation(),
                 request.attemptNumber(),
                 resumes ? request.streamId() : epochId,
-                environment.random().nextLong());
+                environment.random().nextLong(),
+                request.senderKind() == SenderKind.FILE_LOAD);
         tail.appendOpen(open, senderId != 0 && supportsDigests());
         return open;
     }

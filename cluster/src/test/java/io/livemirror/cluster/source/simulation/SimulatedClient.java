@@ -8,6 +8,7 @@ import io.livemirror.protocol.ingest.DeliveryController;
 import io.livemirror.protocol.ingest.Envelope;
 import io.livemirror.protocol.ingest.EpochSender;
 import io.livemirror.protocol.ingest.IngestMessage;
+import io.livemirror.protocol.ingest.SenderKind;
 import io.livemirror.protocol.ingest.SenderNetwork;
 import io.livemirror.protocol.ingest.StreamMessage;
 import java.util.HashSet;
@@ -57,10 +58,14 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
     private long lastItemNumber;
 
     SimulatedClient(SimulatedCluster cluster, int sourceId) {
+        this(cluster, sourceId, SenderKind.UNSPECIFIED);
+    }
+
+    SimulatedClient(SimulatedCluster cluster, int sourceId, SenderKind senderKind) {
         this.cluster = cluster;
         this.sourceId = sourceId;
         scheduler = cluster.scheduler;
-        sender = new EpochSender(sourceId, scheduler.random.nextLong() | 1, this, this);
+        sender = new EpochSender(sourceId, scheduler.random.nextLong() | 1, senderKind, this, this);
         scheduler.schedule(0, this::runTimer);
     }
 
