@@ -17,7 +17,7 @@ class LoadedSequenceRulesTest {
     private final int sourceId = cluster.createSource();
     private SimulatedClient load;
 
-    private enum Fault {
+    enum Fault {
         NONE,
         FAILOVER,
         RESTART,
