@@ -35,11 +35,16 @@ a majority, which describes a new table to a sender. After the put-back, nodes 1
 A new incarnation would stop that sender, but would also reload every PostgreSQL source. So the catalog has a separate `senderFenceId`, which nodes append to the incarnation id that they show to senders.
 The clients of 0.4.0 already compare that id. A detected put-back in place sets it, and so does `--history store`. That write forks a newer node that starts a moment later, so it first waits 8 s for absent nodes.
 
+If none of the first nodes is newer than a copy that was put back in place, no node detects it (`--undetected`). So the client also remembers the id of the catalog version that described
+its tables, and starts a session only with a node whose history has it (`DescribedHistory`). A majority holds that version, so an ordinary failover does not wait for it.
+
+Three drafts of the script showed nothing: `ingest` refuses a row that arrives after the put-back by its table's name, and a sender that starts without a quorum encodes no row.
+
 **Left.**
 
-- If none of the first nodes is newer than a copy that was put back in place, nothing detects it, and senders are fenced only by `admin adopt-store`. The procedure's first step therefore still stops them.
+- A client of 0.4.0 is fenced after an undetected put-back only by `admin adopt-store`. The procedure's first step therefore still stops the senders.
 - By reading: a node that keeps running through a put-back, against that step, repairs the store without these checks. A fork more than 256 versions ago, in the same incarnation, is detected only by its next id.
 
-**Tests.** `PutBackStoreTest`: `dropOfAMinorityWaitsWhateverItsFileTime`, `forkedNodeWaitsUntilItAdoptsTheStore` and `detectedPutBackFencesTheSendersOnce`. `CatalogComparisonTest`.
+**Tests.** `PutBackStoreTest`: `dropOfAMinorityWaitsWhateverItsFileTime`, `forkedNodeWaitsUntilItAdoptsTheStore` and `detectedPutBackFencesTheSendersOnce`. `CatalogComparisonTest`, `DescribedHistoryTest`.
 
 **Cost.** An operator repeats a late node's DDL, and restarts the senders.

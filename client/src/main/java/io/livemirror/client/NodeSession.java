@@ -88,9 +88,14 @@ final class NodeSession implements Connector.ConnectionListener {
             }
             case IngestMessage.Directory directory
             when !loop.matchCluster(directory) -> refuseConnection(connection, SourceSender.createOtherClusterError());
+            case IngestMessage.Directory directory
+            when !isAuthenticated && loop.lacksDescribedTables(directory) -> {
+                // The next connection shows whether the node has caught up or has forked.
+                var _ = connection.close();
+            }
             case IngestMessage.Directory directory -> {
                 isAuthenticated = true;
-                loop.addAdvertisedAddresses(directory);
+                loop.applyDirectory(directory);
             }
             case IngestMessage.Failure failure -> refuseConnection(connection, failure.toException());
             default -> {}

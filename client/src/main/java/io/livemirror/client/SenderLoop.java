@@ -42,6 +42,7 @@ final class SenderLoop implements SenderNetwork {
     private volatile long tickMicros = getMicros() - TICK_MICROS;
     private volatile boolean isClosed;
     private @Nullable String incarnationId;
+    private DescribedHistory history = DescribedHistory.EMPTY;
     private volatile int clusterNumber;
     private volatile boolean hasFeatureLevel2;
     private String lastConnectionError = "no leader";
@@ -88,13 +89,19 @@ final class SenderLoop implements SenderNetwork {
     /** Returns whether {@code directory} is of the client's cluster, which is at first the first one that identifies itself. */
     synchronized boolean matchCluster(IngestMessage.Directory directory) {
         incarnationId = incarnationId == null ? directory.incarnationId() : incarnationId;
-        return directory.incarnationId() == null || directory.incarnationId().equals(incarnationId);
+        return (directory.incarnationId() == null || directory.incarnationId().equals(incarnationId))
+                && !history.isForkedFrom(directory);
+    }
+
+    synchronized boolean lacksDescribedTables(IngestMessage.Directory directory) {
+        return history.isAheadOf(directory);
     }
 
     /** Makes the cluster of {@code directory} the client's. The senders and sessions of the previous one end. */
     synchronized void switchCluster(IngestMessage.Directory directory) {
         if (!matchCluster(directory)) {
             clusterNumber = clusterNumber + 1;
+            history = DescribedHistory.EMPTY;
             hasFeatureLevel2 = false;
             incarnationId = directory.incarnationId();
         }
@@ -105,7 +112,13 @@ final class SenderLoop implements SenderNetwork {
         return clusterNumber;
     }
 
-    void addAdvertisedAddresses(IngestMessage.Directory directory) {
+    /** Adds the addresses of a directory that a description followed, and records that the client may use its ids. */
+    synchronized void addAdvertisedAddresses(IngestMessage.Directory directory) {
+        history = history.withDescription(directory);
+        applyDirectory(directory);
+    }
+
+    void applyDirectory(IngestMessage.Directory directory) {
         advertisedAddresses.putAll(directory.addresses());
         connector.addServers(directory.addresses().values());
         if (directory.featureLevel() >= 2) {

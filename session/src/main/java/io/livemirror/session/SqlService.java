@@ -147,6 +147,11 @@ public final class SqlService implements AutoCloseable {
         return !needsConfirmation(role) || environment.propagator().tryConfirmRights(timeout);
     }
 
+    /** See {@link CatalogPropagator#getTablesVersion}. */
+    public long getTablesVersion(Catalog catalog) {
+        return environment.propagator().getTablesVersion(catalog);
+    }
+
     /** See {@link CatalogPropagator#waitForReplicatedTables}. */
     public boolean waitForReplicatedTables(Catalog catalog, Duration timeout) {
         return environment.propagator().waitForReplicatedTables(catalog, timeout);

@@ -108,11 +108,15 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
         return true;
     }
 
+    /** Returns a version since which {@code catalog} has changed no table and added no source. */
+    public long getTablesVersion(Catalog catalog) {
+        // The listener runs after a catalog becomes visible.
+        return catalog.version() > listenedVersion ? catalog.version() : Math.min(catalog.version(), tablesVersion);
+    }
+
     /** Asks the peers for their versions if the result is false. */
     private boolean checkReplication(Catalog catalog) {
-        // The listener runs after a catalog becomes visible.
-        long version =
-                catalog.version() > listenedVersion ? catalog.version() : Math.min(catalog.version(), tablesVersion);
+        long version = getTablesVersion(catalog);
         if (Majorities.formsMajority(exchange.listHolderIds(version), catalog)) {
             return true;
         }

@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,13 @@ public record ClusterIdentity(
     /** Returns the id by which a sender recognizes the history that has defined its table ids. */
     public String formatHistoryId() {
         return senderFenceId == null ? incarnationId : incarnationId + "/" + senderFenceId;
+    }
+
+    /** Returns the ids of the latest catalog versions, newest first. */
+    public List<String> listVersionIds() {
+        return IntStream.range(0, versionIds.length() / VERSION_ID_LENGTH)
+                .mapToObj(index -> versionIds.substring(index * VERSION_ID_LENGTH, (index + 1) * VERSION_ID_LENGTH))
+                .toList();
     }
 
     /** Returns whether this catalog is {@code versionCount} versions before the one that has {@code laterVersionIds}. */

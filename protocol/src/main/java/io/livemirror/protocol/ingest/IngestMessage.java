@@ -83,6 +83,8 @@ public sealed interface IngestMessage {
      * @param sourceId the requested source, into which {@code catalogVersion} lets the user ingest, or 0
      * @param incarnationId differs between clusters, also between a copy and its original. Release 0.3.0 sends none.
      * @param featureLevel the cluster's feature level, or 0 from release 0.3.0
+     * @param tablesVersion a catalog version that has the current tables and sources, or 0 below feature level 3
+     * @param versionIds the random ids of the latest catalog versions, newest first, or null below feature level 3
      */
     record Directory(
             int nodeId,
@@ -90,8 +92,20 @@ public sealed interface IngestMessage {
             int sourceId,
             long catalogVersion,
             @Nullable String incarnationId,
-            int featureLevel)
-            implements IngestMessage {}
+            int featureLevel,
+            long tablesVersion,
+            @Nullable List<String> versionIds)
+            implements IngestMessage {
+        public Directory(
+                int nodeId,
+                Map<Integer, String> addresses,
+                int sourceId,
+                long catalogVersion,
+                @Nullable String incarnationId,
+                int featureLevel) {
+            this(nodeId, addresses, sourceId, catalogVersion, incarnationId, featureLevel, 0, null);
+        }
+    }
 
     /**
      * The messages of all sources since the previous frame.

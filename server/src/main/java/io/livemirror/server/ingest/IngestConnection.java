@@ -316,7 +316,9 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                 sourceId,
                 catalog.version(),
                 catalog.identity().formatHistoryId(),
-                catalog.features().clusterLevel());
+                catalog.features().clusterLevel(),
+                catalog.features().hasLevel3() ? sql.getTablesVersion(catalog) : 0,
+                catalog.features().hasLevel3() ? catalog.identity().listVersionIds() : null);
     }
 
     /** Sends a message and leaves closing to the client, because a close with unread batches would reset the connection. */
