@@ -14,7 +14,7 @@ values for the constant, the view fails with its remedy. A shard that has rename
 
 **Rejected.** Keeping the records of reverted renames fixes only the first case. Storing each source's OIDs in the catalog grows with shards times labels.
 
-**Limit.** A new source whose definition the view has never seen gets the constant's latest label if it has that. Nothing links its values to another server's.
+**Limit.** A new source whose definition the view has never seen gets the constant's latest label if it has that. Nothing links its values to another server's. [J3](j3-view-guesses-enum-values.md) makes such a view fail.
 
 **Test.** `LabelLineageTest`, with random migrations of two modelled shards, lost readings and replaced sources.
 

@@ -11,6 +11,6 @@ because the usual way to drop a value renames the old type and creates another.
 
 **Rejected.** Following the type of a column takes `ALTER COLUMN ... TYPE` to an unrelated enum for a rename.
 
-**Limit.** A rename on a staged source is not followed.
+**Limit.** A rename on a staged source is not followed. [J3](j3-view-guesses-enum-values.md) makes such a view fail.
 
 **Test.** `ShardedViewTest.typeNameFollowsItsRenamedEnumUntilThatIsReplaced`. **Cost.** A catalog field at feature level 2.

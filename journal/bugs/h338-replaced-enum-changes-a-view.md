@@ -14,6 +14,6 @@ views that read the column, and keeps them while the column is text. If such a v
 
 **Rejected.** Failing the view when its column becomes text would break the migration that creates the enum again meanwhile.
 
-**Limit.** PostgreSQL does not record the order of a rename and a conversion between two readings. The constant then keeps the label of the earlier reading.
+**Limit.** PostgreSQL does not record the order of a rename and a conversion between two readings. The constant then keeps the label of the earlier reading. [J3](j3-view-guesses-enum-values.md) makes such a view fail.
 
 **Tests.** The conversion methods of `LabelLineageTest`, `constantKeepsItsLabelWhileItsColumnIsText`, and `ShardedViewTest.typeNameReturnsToTheNewTypeOfTheViewsColumn`. **Cost.** That refusal.

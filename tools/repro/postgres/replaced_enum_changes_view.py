@@ -25,9 +25,9 @@ def format_conversion(type_name: str, *tables: str) -> str:
 
 
 def check_temporary_type_name(context: Context, is_control: bool) -> None:
-    """An earlier migration has reused the view's label. The control replaces the type in one transaction."""
+    """An earlier migration has reused the view's label. The control replaces the type in one transaction, and keeps the old one."""
     steps = ["CREATE TYPE plan_new AS ENUM ('premium', 'enterprise')", format_conversion("plan_new", "t", "history"),
-             "DROP TYPE plan; ALTER TYPE plan_new RENAME TO plan"]
+             ("ALTER TYPE plan RENAME TO plan_old" if is_control else "DROP TYPE plan") + "; ALTER TYPE plan_new RENAME TO plan"]
     run_migration(context, "'premium'", "ALTER TYPE plan RENAME VALUE 'premium' TO 'enterprise'",
                   "ALTER TYPE plan RENAME VALUE 'pro' TO 'premium'", *(["; ".join(steps)] if is_control else steps),
                   accepts_refusal=not is_control)

@@ -13,6 +13,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.relation.CatalogLookup;
+import io.livemirror.definition.relation.KnownEnums;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.security.Privileges;
@@ -289,6 +290,8 @@ final class QueryRunner {
             snapshots.requireHeldDefinitions(plan.query.reads(), plan.committedCatalog, options);
         }
         requireReferenceSources(plan);
+        KnownEnums.requireSameStagedLabels(
+                plan.catalog, plan.query.reads(), state.settings.getValue(Settings.SNAPSHOT_SOURCES));
         Transaction transaction = state.transaction;
         StatementContext context = new StatementContext(state, plan.catalog, parameters);
         QueryRequest request = new QueryRequest(

@@ -2,10 +2,14 @@ package io.livemirror.core.schema;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,21 +18,26 @@ import org.jspecify.annotations.Nullable;
  * @param timeZoneId of the creating session, or null if a release before 0.4.0 created the view
  * @param createdMicros the value of the constant {@code 'now'}
  * @param renamedLabels in the order in which the sources have last reached their definitions
+ * @param knownEnumHashes of the enum definitions in which the text's meaning is recorded; null below feature level 3
  */
 public record ViewBinding(
         @Nullable String timeZoneId,
         long createdMicros,
         List<Reference> references,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RenamedLabel> renamedLabels,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RenamedType> renamedTypes) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RenamedType> renamedTypes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> knownEnumHashes) {
     public ViewBinding {
         references = List.copyOf(references);
         renamedLabels = List.copyOf(Objects.requireNonNullElse(renamedLabels, List.of()));
         renamedTypes = List.copyOf(Objects.requireNonNullElse(renamedTypes, List.of()));
+        knownEnumHashes = knownEnumHashes == null
+                ? null
+                : knownEnumHashes.stream().distinct().sorted().toList();
     }
 
     public ViewBinding(@Nullable String timeZoneId, long createdMicros, List<Reference> references) {
-        this(timeZoneId, createdMicros, references, List.of(), List.of());
+        this(timeZoneId, createdMicros, references, List.of(), List.of(), null);
     }
 
     /**
@@ -139,14 +148,38 @@ public record ViewBinding(
     }
 
     public ViewBinding withReferences(List<Reference> newReferences) {
-        return new ViewBinding(timeZoneId, createdMicros, newReferences, renamedLabels, renamedTypes);
+        return new ViewBinding(timeZoneId, createdMicros, newReferences, renamedLabels, renamedTypes, knownEnumHashes);
     }
 
     public ViewBinding withRenamedLabels(List<RenamedLabel> labels) {
-        return new ViewBinding(timeZoneId, createdMicros, references, labels, renamedTypes);
+        return new ViewBinding(timeZoneId, createdMicros, references, labels, renamedTypes, knownEnumHashes);
     }
 
     public ViewBinding withRenamedTypes(List<RenamedType> types) {
-        return new ViewBinding(timeZoneId, createdMicros, references, renamedLabels, types);
+        return new ViewBinding(timeZoneId, createdMicros, references, renamedLabels, types, knownEnumHashes);
+    }
+
+    public boolean isKnownEnum(EnumType type) {
+        return knownEnumHashes == null || knownEnumHashes.contains(hashDefinition(type));
+    }
+
+    public ViewBinding withKnownEnums(List<EnumType> types) {
+        return withKnownEnumHashes(types.stream().distinct().map(ViewBinding::hashDefinition));
+    }
+
+    public ViewBinding withAddedKnownEnum(EnumType type) {
+        return knownEnumHashes == null
+                ? this
+                : withKnownEnumHashes(Stream.concat(knownEnumHashes.stream(), Stream.of(hashDefinition(type))));
+    }
+
+    private ViewBinding withKnownEnumHashes(Stream<Long> hashes) {
+        return new ViewBinding(timeZoneId, createdMicros, references, renamedLabels, renamedTypes, hashes.toList());
+    }
+
+    /** The catalog stores the result. No PostgreSQL name contains the separator NUL. */
+    private static long hashDefinition(EnumType type) {
+        String text = String.join("\0", type.schemaName(), type.name(), String.join("\0", type.getLabels()));
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
     }
 }

@@ -10,6 +10,7 @@ import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.relation.CatalogLookup;
+import io.livemirror.definition.relation.KnownEnums;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.relation.ViewBindings;
 import io.livemirror.execution.expression.EvaluationContext;
@@ -58,6 +59,7 @@ final class ViewStatements {
                     create.queryText(),
                     body.relationIds(),
                     catalog.features().hasLevel2() ? binding.withReferences(body.references()) : null);
+            view = KnownEnums.recordDefinitions(catalog, view);
             editor.putView(view);
             checkTotalLength(editor.getCatalog());
             if (replaced != null) {

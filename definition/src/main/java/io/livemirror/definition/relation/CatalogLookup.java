@@ -5,9 +5,9 @@ import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.core.schema.RenamedType;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.binder.ViewExpansion;
@@ -44,7 +44,8 @@ public final class CatalogLookup implements RelationLookup {
     /** The definition of the only view that this lookup finds, or null if the catalog has those of all. */
     private final @Nullable ViewDefinition plannedView;
 
-    private final List<RenamedType> renamedTypes;
+    /** The view whose text this lookup resolves, or null for a statement's text. */
+    private final @Nullable ViewDefinition expandedView;
 
     @FunctionalInterface
     private interface NameResolver {
@@ -63,7 +64,7 @@ public final class CatalogLookup implements RelationLookup {
     }
 
     private CatalogLookup(Catalog catalog, NameResolver resolver, IntFunction<RelationStatistics> statistics) {
-        this(catalog, resolver, statistics, null, List.of());
+        this(catalog, resolver, statistics, null, null);
     }
 
     private CatalogLookup(
@@ -71,8 +72,8 @@ public final class CatalogLookup implements RelationLookup {
             NameResolver resolver,
             IntFunction<RelationStatistics> statistics,
             @Nullable ViewDefinition plannedView,
-            List<RenamedType> renamedTypes) {
-        this.renamedTypes = renamedTypes;
+            @Nullable ViewDefinition expandedView) {
+        this.expandedView = expandedView;
         this.plannedView = plannedView;
         this.catalog = catalog;
         this.resolver = resolver;
@@ -162,8 +163,7 @@ public final class CatalogLookup implements RelationLookup {
     /** Plans a query for all columns of {@code view}, which need not be in {@code catalog}. */
     public static PlannedQuery planView(Catalog catalog, ViewDefinition view) {
         Relation relation = ViewBindings.createRelation(catalog, view);
-        return planSelect(
-                SELECT_VIEW, new CatalogLookup(catalog, (_, _) -> relation, _ -> NO_STATISTICS, view, List.of()));
+        return planSelect(SELECT_VIEW, new CatalogLookup(catalog, (_, _) -> relation, _ -> NO_STATISTICS, view, null));
     }
 
     @Override
@@ -174,7 +174,20 @@ public final class CatalogLookup implements RelationLookup {
     /** A name without a schema may be in any schema, so that it means the same in a view as in the session that created it. */
     @Override
     public @Nullable DataType findSourceType(@Nullable String schemaName, String name) {
-        return SourceTypeResolver.findType(catalog, renamedTypes, schemaName, name);
+        ViewBinding binding = expandedView == null ? null : expandedView.binding();
+        DataType type = SourceTypeResolver.findType(
+                catalog, binding == null ? List.of() : binding.renamedTypes(), schemaName, name);
+        if (type != null && type.details() instanceof EnumType enumType) {
+            requireKnownEnum(enumType);
+        }
+        return type;
+    }
+
+    @Override
+    public void requireKnownEnum(EnumType type) {
+        if (expandedView != null) {
+            KnownEnums.requireKnownDefinitions(catalog, expandedView, type);
+        }
     }
 
     @Override
@@ -191,7 +204,7 @@ public final class CatalogLookup implements RelationLookup {
                                 ViewBindings.findRelation(catalog, definition, binding, schemaName, name),
                 statistics,
                 null,
-                binding == null ? List.of() : binding.renamedTypes());
+                definition);
     }
 
     @Override

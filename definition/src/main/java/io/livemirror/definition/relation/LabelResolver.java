@@ -27,7 +27,8 @@ public final class LabelResolver {
      * @param mirroredName of the mirrored column's enum, which differs while only some shards have renamed the type
      * @param isServed false if only a query of staged sources reads the column's values from this source
      */
-    public record SourceEnum(int sourceId, EnumType type, String mirroredName, boolean isServed) {}
+    public record SourceEnum(
+            int sourceId, int tableId, int columnId, EnumType type, String mirroredName, boolean isServed) {}
 
     /** Omits the tables that a source cannot load, whose definitions can be outdated. */
     public static Set<SourceEnum> listSourceEnums(Catalog catalog) {
@@ -43,8 +44,13 @@ public final class LabelResolver {
                     for (int id : group.sourceIds()) {
                         SourceDefinition source = catalog.sources().get(id);
                         if (source != null) {
-                            enums.add(
-                                    new SourceEnum(id, type, mirroredName, !source.staged() || origin.createdStaged()));
+                            enums.add(new SourceEnum(
+                                    id,
+                                    table.schema().id(),
+                                    column.columnId(),
+                                    type,
+                                    mirroredName,
+                                    !source.staged() || origin.createdStaged()));
                         }
                     }
                 }

@@ -190,7 +190,9 @@ class ShardedViewTest extends TwoShardTestBase {
             assertThat(queryShards("TABLE labels")).as(migration).containsExactly("{free,pro}|{gold}");
         }
         executeOnShards(
-                "CREATE TYPE plan AS ENUM ('pro'); ALTER TABLE account ALTER plan TYPE plan USING plan::text::plan; DROP TYPE old_plan");
+                "CREATE TYPE plan AS ENUM ('pro'); ALTER TABLE account ALTER plan TYPE plan USING plan::text::plan");
+        assertAllEqualAfterLoad("TABLE account");
+        executeOnShards("DROP TYPE old_plan");
         assertAllEqualAfterLoad("TABLE account");
         assertThat(queryShards("TABLE labels")).containsExactly("{pro}|{gold}");
     }

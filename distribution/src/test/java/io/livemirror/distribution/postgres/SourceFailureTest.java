@@ -49,6 +49,7 @@ class SourceFailureTest extends MirrorTestBase {
             cluster.execute(original.formatCreateSource());
             assertEqualAfterLoad(original, "TABLE item");
             cluster.execute("CREATE VIEW report AS SELECT name FROM item WHERE status = 'paid'");
+            cluster.execute("CREATE VIEW names AS SELECT name FROM item WHERE id = 2");
             Shard moved = Shard.create(clone, "moved");
             moved.execute(schema.formatted("'paid', 'open'", ""));
             for (Shard each : List.of(original, moved)) {
@@ -57,11 +58,16 @@ class SourceFailureTest extends MirrorTestBase {
             assertEqualAfterLoad(original, "TABLE item");
 
             cluster.execute("ALTER SOURCE moved CONNECTION '%s' RELOAD".formatted(moved.formatUrl()));
+            // An exchange of the two labels would give the same definition.
+            waitUntilEqual(moved, "SELECT enum_range(status) FROM item");
+            assertThatThrownBy(() -> queryMirror(moved, "TABLE report")).hasMessageContaining("CREATE OR REPLACE VIEW");
+            cluster.execute("CREATE OR REPLACE VIEW report AS SELECT name FROM item WHERE status = 'settled'");
             for (String ddl :
                     List.of("ALTER TABLE item ADD note text", "ALTER TYPE status RENAME VALUE 'settled' TO 'closed'")) {
                 moved.execute(ddl);
                 waitUntilEqual(moved, "TABLE item");
                 assertThat(queryMirror(moved, "TABLE report")).containsExactly("b");
+                assertThat(queryMirror(moved, "TABLE names")).containsExactly("b");
             }
         }
     }

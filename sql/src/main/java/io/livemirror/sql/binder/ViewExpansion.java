@@ -28,6 +28,7 @@ import io.livemirror.sql.relation.RelationLookup;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +46,8 @@ public final class ViewExpansion {
 
     /** What has happened to each column whose new type would change the meaning of an expression. */
     private final Map<Expression, String> retypedColumns = new HashMap<>();
+
+    private final Set<EnumType> checkedEnums = new HashSet<>();
 
     /** An integer column whose width has changed. */
     private @Nullable String resizedColumnName;
@@ -253,6 +256,10 @@ public final class ViewExpansion {
     private String restoreLabel(DataType constantType, String text) {
         if (view.binding() == null || !(constantType.details() instanceof EnumType type)) {
             return text;
+        }
+        if (!checkedEnums.contains(type)) {
+            context.getLookup().requireKnownEnum(type);
+            checkedEnums.add(type);
         }
         boolean isArray = constantType.kind() == TypeKind.ARRAY;
         for (RenamedLabel rename : view.binding().renamedLabels()) {

@@ -1,14 +1,17 @@
 package io.livemirror.sql.planner;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationStatistics;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,8 @@ final class PlanDependencies {
     private record Request(
             List<Relation.View> views, @Nullable String schemaName, String name) {}
 
+    private record EnumCheck(List<Relation.View> views, EnumType type) {}
+
     /** A table that grew or shrank by this factor may need another join order. */
     private static final double MAX_ROW_COUNT_RATIO = 2;
 
@@ -25,6 +30,7 @@ final class PlanDependencies {
     private final Map<Request, @Nullable Relation> relations = new LinkedHashMap<>();
 
     private final Map<Request, @Nullable DataType> sourceTypes = new HashMap<>();
+    private final Set<EnumCheck> enumChecks = new HashSet<>();
     private final Map<Integer, Long> rowCounts = new HashMap<>();
     private boolean hasSingleSource;
 
@@ -50,6 +56,12 @@ final class PlanDependencies {
             }
 
             @Override
+            public void requireKnownEnum(EnumType type) {
+                lookup.requireKnownEnum(type);
+                enumChecks.add(new EnumCheck(views, type));
+            }
+
+            @Override
             public RelationLookup getViewLookup(Relation.View view) {
                 return wrapLookup(
                         lookup.getViewLookup(view),
@@ -72,9 +84,9 @@ final class PlanDependencies {
         };
     }
 
-    private static RelationLookup findLookup(RelationLookup lookup, Request request) {
+    private static RelationLookup findLookup(RelationLookup lookup, List<Relation.View> views) {
         RelationLookup viewLookup = lookup;
-        for (Relation.View view : request.views) {
+        for (Relation.View view : views) {
             viewLookup = viewLookup.getViewLookup(view);
         }
         return viewLookup;
@@ -83,18 +95,21 @@ final class PlanDependencies {
     boolean isCurrent(RelationLookup lookup) {
         for (Map.Entry<Request, @Nullable Relation> entry : relations.entrySet()) {
             if (!Objects.equals(
-                    findLookup(lookup, entry.getKey()).findRelation(entry.getKey().schemaName, entry.getKey().name),
+                    findLookup(lookup, entry.getKey().views)
+                            .findRelation(entry.getKey().schemaName, entry.getKey().name),
                     entry.getValue())) {
                 return false;
             }
         }
         for (Map.Entry<Request, @Nullable DataType> entry : sourceTypes.entrySet()) {
             if (!Objects.equals(
-                    findLookup(lookup, entry.getKey()).findSourceType(entry.getKey().schemaName, entry.getKey().name),
+                    findLookup(lookup, entry.getKey().views)
+                            .findSourceType(entry.getKey().schemaName, entry.getKey().name),
                     entry.getValue())) {
                 return false;
             }
         }
+        enumChecks.forEach(check -> findLookup(lookup, check.views).requireKnownEnum(check.type));
         for (Map.Entry<Integer, Long> entry : rowCounts.entrySet()) {
             double ratio = (lookup.getStatistics(entry.getKey()).rowCount() + 1.0) / (entry.getValue() + 1.0);
             if (ratio > MAX_ROW_COUNT_RATIO || ratio < 1 / MAX_ROW_COUNT_RATIO) {

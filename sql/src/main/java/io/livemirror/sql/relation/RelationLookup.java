@@ -1,6 +1,7 @@
 package io.livemirror.sql.relation;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.EnumType;
 import org.jspecify.annotations.Nullable;
 
 /** One session's view of the catalog while a statement is planned. */
@@ -21,6 +22,9 @@ public interface RelationLookup {
     default RelationLookup getViewLookup(Relation.View view) {
         return this;
     }
+
+    /** Fails if this is a view's lookup, and the view's constants and casts have no recorded meaning in {@code type}. */
+    default void requireKnownEnum(EnumType type) {}
 
     /** Returns recent statistics without blocking. */
     RelationStatistics getStatistics(int tableId);

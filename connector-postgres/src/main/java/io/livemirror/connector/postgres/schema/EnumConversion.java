@@ -6,11 +6,16 @@ import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.schema.RenamedLabel;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.EnumType;
+import io.livemirror.definition.relation.KnownEnums;
 import io.livemirror.definition.relation.LabelResolver;
+import io.livemirror.definition.relation.LabelResolver.SourceEnum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,18 +36,70 @@ record EnumConversion(
         Catalog catalog = editor.getCatalog();
         for (ViewDefinition view : catalog.views().values()) {
             ViewBinding binding = view.binding();
-            if (binding != null
-                    && !binding.renamedLabels().isEmpty()
-                    && readsColumn(
-                            catalog, view, (readTableId, readId) -> readTableId == tableId && readId == columnId)) {
+            if (binding != null && !binding.renamedLabels().isEmpty() && readsColumn(catalog, view, columnId)) {
                 boolean usesType =
                         readsColumn(catalog, view, (readTableId, readId) -> hasKnownType(catalog, readTableId, readId))
                                 || knownTypes.stream()
-                                        .anyMatch(type -> TypeLineage.mayNameType(binding, view.queryText(), type));
+                                        .anyMatch(type -> KnownEnums.mayNameType(binding, view.queryText(), type));
                 editor.putView(
                         view.withBinding(binding.withRenamedLabels(convertLabels(binding.renamedLabels(), usesType))));
             }
         }
+    }
+
+    /**
+     * Records {@code to} in the column's views if each constant has its previous label there, and otherwise makes them fail.
+     *
+     * @param before the catalog before any view followed this conversion
+     * @param hasUnchangedLabels tests that no value of {@code from} was renamed between the previous reading and the conversion
+     * @param successorId the mirrored column that already had the backfilled values, or 0
+     */
+    void updateKnownEnums(Catalog before, CatalogEditor editor, BooleanSupplier hasUnchangedLabels, int successorId) {
+        EnumType oldType = from != null ? from : createTextType(List.of());
+        EnumType newType = to != null ? to : createTextType(List.of());
+        // A view that reads the successor too has recorded its enum as that column's.
+        List<ViewDefinition> views = before.views().values().stream()
+                .filter(view -> readsColumn(before, view, columnId)
+                        && (successorId == 0 || !readsColumn(before, view, successorId)))
+                .toList();
+        boolean isProven = !views.isEmpty() && hasUnchangedLabels.getAsBoolean();
+        for (ViewDefinition oldView : views) {
+            ViewBinding oldBinding = Objects.requireNonNull(oldView.binding());
+            ViewDefinition view =
+                    Objects.requireNonNull(editor.getCatalog().views().get(oldView.id()));
+            ViewBinding binding = Objects.requireNonNull(view.binding());
+            boolean wasKnown = oldBinding.isKnownEnum(oldType);
+            if (wasKnown && isProven && keepsLabels(oldBinding.renamedLabels(), binding.renamedLabels())) {
+                editor.putView(view.withBinding(binding.withAddedKnownEnum(newType)));
+            } else if (binding.knownEnumHashes() != null && (wasKnown || from == null)) {
+                editor.putView(view.withBinding(removeKnownEnums(before, binding)));
+            }
+        }
+    }
+
+    private boolean keepsLabels(List<RenamedLabel> oldHistory, List<RenamedLabel> history) {
+        EnumType oldType = from != null ? from : findTextType(oldHistory);
+        EnumType newType = to != null ? to : findTextType(history);
+        return history.stream().map(RenamedLabel::label).allMatch(constant -> {
+            String oldLabel = LabelResolver.findLabel(oldHistory, oldType, constant);
+            String label = LabelResolver.findLabel(history, newType, constant);
+            return !LabelLineage.canHaveLabel(oldType, oldLabel) || Objects.equals(label, oldLabel);
+        });
+    }
+
+    /** Removes both types, and all former definitions, so that no later rename of {@code to} reaches a recorded definition. */
+    private ViewBinding removeKnownEnums(Catalog catalog, ViewBinding binding) {
+        List<SourceEnum> enums = KnownEnums.listServedEnums(catalog);
+        Set<String> removedNames = enums.stream()
+                .filter(each -> each.type().equals(from) || each.type().equals(to))
+                .map(SourceEnum::mirroredName)
+                .collect(Collectors.toSet());
+        return binding.withKnownEnums(enums.stream()
+                .filter(each -> !removedNames.contains(each.mirroredName()))
+                .map(SourceEnum::type)
+                .distinct()
+                .filter(binding::isKnownEnum)
+                .toList());
     }
 
     private List<RenamedLabel> convertLabels(List<RenamedLabel> history, boolean usesType) {
@@ -84,6 +141,10 @@ record EnumConversion(
                 .anyMatch(column -> column != null
                         && column.type().details() instanceof EnumType type
                         && knownTypes.stream().anyMatch(known -> TypeLineage.hasSameName(known, type)));
+    }
+
+    private boolean readsColumn(Catalog catalog, ViewDefinition view, int id) {
+        return readsColumn(catalog, view, (readTableId, readId) -> readTableId == tableId && readId == id);
     }
 
     /** Tests the table id and the column id of each column that {@code view} or a view inside it uses. */

@@ -2,19 +2,23 @@ package io.livemirror.connector.postgres.schema;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.connector.postgres.schema.PublicationReconciler.Input;
+import io.livemirror.connector.postgres.source.EnumLabels;
 import io.livemirror.connector.postgres.source.PublishedColumn;
 import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.core.schema.RenamedLabel;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.EnumType;
+import io.livemirror.definition.relation.KnownEnums;
 import io.livemirror.definition.relation.LabelResolver;
 import io.livemirror.definition.relation.LabelResolver.SourceEnum;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +37,7 @@ final class LabelLineage {
 
     /** Call it before the reading changes the source's bindings. */
     static void updateViews(Input input, CatalogEditor editor) {
+        recordInitialDefinitions(editor);
         Catalog catalog = editor.getCatalog();
         Map<Integer, PublishedTable> tables = AffectedTables.mapTablesByOid(input.publication());
         // The mappings of another server have none of the tables' OIDs, and their other OIDs mean nothing.
@@ -62,7 +67,8 @@ final class LabelLineage {
             }
             for (ViewDefinition view : editor.getCatalog().views().values()) {
                 ViewBinding binding = view.binding();
-                if (binding != null) {
+                if (binding != null && binding.isKnownEnum(previous.type)) {
+                    List<EnumType> servedTypes = listKnownServedTypes(binding, enums);
                     List<RenamedLabel> history = new ArrayList<>(binding.renamedLabels());
                     if (!isStaged
                             && ownTypes.contains(previous.type)
@@ -74,7 +80,27 @@ final class LabelLineage {
                                     previous.type.getLabels().stream()
                                             .filter(label -> mayHaveConstant(view.queryText(), label)))
                             .distinct()
-                            .forEach(constant -> followConstant(history, constant, previous, current, enums, isStaged));
+                            .forEach(constant ->
+                                    followConstant(history, constant, previous, current, servedTypes, isStaged));
+                    // A definition that no source has any more lacks the entry of a constant that is renamed for the
+                    // first time.
+                    if (binding.knownEnumHashes() != null
+                            && countConstants(history) > countConstants(binding.renamedLabels())) {
+                        binding = binding.withKnownEnums(Stream.concat(
+                                        KnownEnums.listServedEnums(catalog).stream()
+                                                .map(SourceEnum::type),
+                                        Stream.concat(Stream.of(previous), readings.stream())
+                                                .map(Reading::type))
+                                .distinct()
+                                .filter(binding::isKnownEnum)
+                                .toList());
+                    }
+                    // Casts do not follow a staged source's rename of the type.
+                    if (!isStaged
+                            || TypeLineage.hasSameName(previous.type, current.type)
+                            || !KnownEnums.mayNameType(binding, view.queryText(), current.type)) {
+                        binding = binding.withAddedKnownEnum(current.type);
+                    }
                     // A table that cannot be loaded repeats its change in every reading.
                     if (!isStaged && ownTypes.contains(previous.type)) {
                         history.sort(
@@ -94,17 +120,41 @@ final class LabelLineage {
                 }
                 for (PublishedColumn column : listSuccessors(old, table)) {
                     if (!column.enumLabels().equals(old.enumLabels())) {
-                        followColumn(editor, input.sourceId(), mapping, old, column, savedReadings, enums);
+                        followColumn(editor, input, mapping, old, column, savedReadings, enums);
                     }
                 }
             }
         }
     }
 
+    /** Handles the views from below feature level 3. After release 0.2.0, the catalog has enums only from the first reading on. */
+    private static void recordInitialDefinitions(CatalogEditor editor) {
+        Catalog catalog = editor.getCatalog();
+        for (ViewDefinition view : catalog.views().values()) {
+            ViewDefinition recorded = KnownEnums.recordDefinitions(catalog, view);
+            if (!recorded.equals(view) && !KnownEnums.listServedEnums(catalog).isEmpty()) {
+                editor.putView(recorded);
+            }
+        }
+    }
+
+    private static List<EnumType> listKnownServedTypes(ViewBinding binding, Set<SourceEnum> enums) {
+        return enums.stream()
+                .filter(SourceEnum::isServed)
+                .map(SourceEnum::type)
+                .distinct()
+                .filter(binding::isKnownEnum)
+                .toList();
+    }
+
+    private static long countConstants(List<RenamedLabel> history) {
+        return history.stream().map(RenamedLabel::label).distinct().count();
+    }
+
     /** Follows a conversion or a backfill of {@code old} to {@code column}, of which at least one is an enum. */
     private static void followColumn(
             CatalogEditor editor,
-            int sourceId,
+            Input input,
             TableMapping mapping,
             PublishedColumn old,
             PublishedColumn column,
@@ -112,29 +162,54 @@ final class LabelLineage {
             Set<SourceEnum> enums) {
         Reading previous = findReading(old);
         Reading current = findReading(column);
-        List<EnumType> knownTypes = current == null ? List.of() : listKnownTypes(current, savedReadings, enums);
-        if (previous != null && current != null) {
-            if (!Collections.disjoint(previous.oids, current.oids)) {
-                return;
-            }
-            if (column.number() == old.number()) {
-                TypeLineage.followConversion(editor, mapping.tableId(), current.type);
-                if (knownTypes.isEmpty()) {
-                    if (!TypeLineage.hasSameName(previous.type, current.type)) {
-                        followConversion(editor, previous, current.type, enums);
-                    }
-                    return;
-                }
-            }
+        if (previous != null && current != null && !Collections.disjoint(previous.oids, current.oids)) {
+            return;
         }
-        new EnumConversion(
-                        sourceId,
-                        TableReplacement.findCurrentId(editor.getCatalog(), mapping.tableId()),
-                        mapping.columnIds().getOrDefault(old.number(), 0),
-                        previous == null ? null : previous.type,
-                        current == null ? null : current.type,
-                        knownTypes)
-                .updateViews(editor);
+        Catalog before = editor.getCatalog();
+        EnumConversion conversion = new EnumConversion(
+                input.sourceId(),
+                TableReplacement.findCurrentId(before, mapping.tableId()),
+                mapping.columnIds().getOrDefault(old.number(), 0),
+                previous == null ? null : previous.type,
+                current == null ? null : current.type,
+                current == null ? List.of() : listKnownTypes(current, savedReadings, enums));
+        boolean isBackfill = column.number() != old.number();
+        if (previous != null && current != null && !isBackfill) {
+            TypeLineage.followConversion(editor, mapping.tableId(), current.type);
+        }
+        if (previous == null
+                || current == null
+                || isBackfill
+                || !conversion.knownTypes().isEmpty()) {
+            conversion.updateViews(editor);
+        } else if (!TypeLineage.hasSameName(previous.type, current.type)) {
+            followConversion(editor, previous, current.type, enums);
+        }
+        TableBinding binding = before.bindings().getOrigin(conversion.tableId()).findBinding(input.sourceId());
+        TableBinding.Column bound =
+                binding == null || conversion.columnId() == 0 ? null : binding.findColumn(conversion.columnId());
+        // Otherwise the catalog has this reading already, or the mapping is from release 0.2.0.
+        if (bound != null && (bound.type().equals(old.type()) || !bound.type().equals(column.type()))) {
+            int successorId = isBackfill ? mapping.columnIds().getOrDefault(column.number(), 0) : 0;
+            conversion.updateKnownEnums(
+                    before, editor, () -> hasUnchangedLabels(input, mapping, old, successorId), successorId);
+        }
+    }
+
+    /** Returns whether the enum of {@code old} still has its labels, or the column {@code successorId} is a mirrored copy. */
+    private static boolean hasUnchangedLabels(Input input, TableMapping mapping, PublishedColumn old, int successorId) {
+        Set<String> labels = new HashSet<>(input.sizes().keptEnumLabels());
+        labels.addAll(EnumLabels.listLabels(input.publication().tables()));
+        // DivergedMappings negates an OID that the server can have reused.
+        return old.enumLabels().stream().allMatch(entry -> labels.contains(entry.replaceFirst("^-", "")))
+                || (successorId != 0
+                        && mapping.isLoaded()
+                        && input.copyFinder()
+                                .findCopies(
+                                        mapping.tableId(),
+                                        mapping.findFilledColumnId(old.number()),
+                                        Set.of(successorId))
+                                .contains(successorId));
     }
 
     /** Returns the columns that the views of {@code old} can read from now on. A backfilled one can get its name later. */
@@ -187,12 +262,14 @@ final class LabelLineage {
                 type.getLabels().stream().map(label -> findOid(previous, label)).toList());
         for (ViewDefinition view : editor.getCatalog().views().values()) {
             ViewBinding binding = view.binding();
-            if (binding != null) {
+            if (binding != null && binding.isKnownEnum(previous.type)) {
+                List<EnumType> servedTypes = listKnownServedTypes(binding, enums);
                 List<RenamedLabel> history = new ArrayList<>(binding.renamedLabels());
                 binding.renamedLabels().stream()
                         .map(RenamedLabel::label)
                         .distinct()
-                        .forEach(constant -> followConstant(history, constant, previous, converted, enums, false));
+                        .forEach(
+                                constant -> followConstant(history, constant, previous, converted, servedTypes, false));
                 editor.putView(view.withBinding(binding.withRenamedLabels(history)));
             }
         }
@@ -242,7 +319,7 @@ final class LabelLineage {
             String constant,
             Reading previous,
             Reading current,
-            Set<SourceEnum> enums,
+            List<EnumType> servedTypes,
             boolean isStaged) {
         String oldLabel = LabelResolver.findLabel(history, previous.type, constant);
         if (!canHaveLabel(previous.type, oldLabel)) {
@@ -255,9 +332,7 @@ final class LabelLineage {
             return;
         }
         // A new entry must not change the label in a definition that a source has now.
-        history.addAll(Stream.concat(
-                        Stream.of(previous.type),
-                        enums.stream().filter(SourceEnum::isServed).map(SourceEnum::type))
+        history.addAll(Stream.concat(Stream.of(previous.type), servedTypes.stream())
                 .distinct()
                 .filter(type ->
                         TypeLineage.hasSameName(type, previous.type) || TypeLineage.hasSameName(type, current.type))

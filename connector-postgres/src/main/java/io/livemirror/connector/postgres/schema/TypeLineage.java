@@ -6,9 +6,9 @@ import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.schema.RenamedType;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.EnumType;
+import io.livemirror.definition.relation.KnownEnums;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 
 /** Records a renamed enum in a view whose text can name it. */
@@ -30,7 +30,7 @@ final class TypeLineage {
                         || (hasSameName(previous, rename.current()) && !enums.contains(rename.current()))
                 ? new RenamedType(rename.schemaName(), rename.name(), current)
                 : rename);
-        if (isRenamed && !isRecorded && mayHaveName(queryText, previous.name())) {
+        if (isRenamed && !isRecorded && KnownEnums.mayHaveName(queryText, previous.name())) {
             renames.add(new RenamedType(previous.schemaName(), previous.name(), current));
         }
         return binding.withRenamedTypes(renames);
@@ -58,17 +58,5 @@ final class TypeLineage {
 
     static boolean hasSameName(EnumType first, EnumType second) {
         return first.hasName(second.schemaName(), second.name());
-    }
-
-    /** Returns whether a cast in {@code queryText} can mean {@code type}. */
-    static boolean mayNameType(ViewBinding binding, String queryText, EnumType type) {
-        return mayHaveName(queryText, type.name())
-                || binding.renamedTypes().stream().anyMatch(rename -> hasSameName(rename.current(), type));
-    }
-
-    private static boolean mayHaveName(String queryText, String name) {
-        return queryText.toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT))
-                || name.contains("\"")
-                || queryText.contains("&\"");
     }
 }

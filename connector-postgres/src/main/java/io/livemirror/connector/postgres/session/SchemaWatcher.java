@@ -3,6 +3,7 @@ package io.livemirror.connector.postgres.session;
 import io.livemirror.connector.postgres.schema.MemberSizes;
 import io.livemirror.connector.postgres.source.ColumnHistory;
 import io.livemirror.connector.postgres.source.DdlLocks;
+import io.livemirror.connector.postgres.source.EnumLabels;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.Publication;
@@ -367,6 +368,7 @@ final class SchemaWatcher {
                         ColumnHistory.readRenamedColumns(
                                 connection, knownTables.getOrDefault(table.oid(), table), table));
             }
+            Set<String> keptLabels = EnumLabels.readKeptLabels(connection, knownTables.values(), publication.tables());
             long lsn = readLsn();
             long micros = HeartbeatEmitter.readClockMicros(connection);
             connection.execute("BEGIN; SET LOCAL lock_timeout = '100ms'");
@@ -389,7 +391,7 @@ final class SchemaWatcher {
                 }
             }
             connection.execute("ROLLBACK");
-            return new MemberSizes(emptyOids, outdatedNameOids, lsn, micros, renamedColumns);
+            return new MemberSizes(emptyOids, outdatedNameOids, lsn, micros, renamedColumns, keptLabels);
         }
     }
 }
