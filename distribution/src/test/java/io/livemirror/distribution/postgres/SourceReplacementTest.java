@@ -32,8 +32,9 @@ class SourceReplacementTest extends MirrorTestBase {
         shard.execute(CREATE_ITEM.formatted("int, secret text"));
         cluster.execute(shard.formatCreateSource());
         assertEqualAfterLoad(shard, "TABLE item");
-        cluster.execute("ALTER TABLE item DROP secret");
         shard.execute("ALTER TABLE item ADD note text DEFAULT 'a'");
+        assertEqualAfterLoad(shard, "SELECT note FROM item");
+        cluster.execute("ALTER TABLE item DROP secret");
         assertEqualAfterLoad(shard, "SELECT note FROM item");
         cluster.execute("CREATE VIEW report AS SELECT note FROM item");
         shard.execute("DROP PUBLICATION mirror");

@@ -320,6 +320,11 @@ final class ColumnMatcher {
             columnIds.put(column.number(), 0);
             return;
         }
+        // It can be a copy of an excluded column. Its name is not excluded, so a mirrored column can be renamed to it.
+        if (!excludedNames.isEmpty() && getPreviousId(column) == 0) {
+            columnIds.put(column.number(), 0);
+            return;
+        }
         String value = formatMissingValue(column, column.type());
         int columnId = mirrored.addHiddenColumn(column.type(), TableEditor.isDefaultTooLong(value) ? null : value);
         columnIds.put(column.number(), columnId);

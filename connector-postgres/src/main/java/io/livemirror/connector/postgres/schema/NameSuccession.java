@@ -93,7 +93,7 @@ final class NameSuccession {
             inherited = findReleasedName(base, table);
         }
         if (inherited != null && !isReverted(inherited)) {
-            inherited.excludedColumnNames().forEach(this::excludeColumn);
+            inheritExclusions(inherited);
         }
     }
 
@@ -163,8 +163,25 @@ final class NameSuccession {
         return tableIds.keySet();
     }
 
-    private void excludeColumn(String name) {
-        mirrored.origin.excludedColumnNames.add(name);
+    /** A column that the name's previous table lacks can be a copy of an excluded one. */
+    private void inheritExclusions(ReleasedName name) {
+        Set<String> excludedNames = name.excludedColumnNames();
+        if (excludedNames.isEmpty()) {
+            return;
+        }
+        mirrored.origin.excludedColumnNames.addAll(excludedNames);
+        excludedNames.forEach(this::dropColumn);
+        Collection<String> previousNames = base.bindings()
+                .getOrigin(TableReplacement.findCurrentId(base, name.tableId()))
+                .sourceColumnNames()
+                .values();
+        table.columns().stream()
+                .map(PublishedColumn::name)
+                .filter(columnName -> !previousNames.contains(columnName))
+                .forEach(this::dropColumn);
+    }
+
+    private void dropColumn(String name) {
         ColumnSchema column = mirrored.findColumn(mirrored.findVisibleColumnId(name));
         if (column != null && !mirrored.definition.schema().keyColumnIds().contains(column.id())) {
             mirrored.editor.dropColumn(column.name());

@@ -466,6 +466,15 @@ public final class PublicationReconciler {
         }
         predecessors.forEach(mapping -> names.addAll(
                 base.bindings().getOrigin(findCurrentTableId(mapping)).excludedColumnNames()));
+        // A column that a predecessor with exclusions lacks can be a copy of an excluded one.
+        for (TableMapping mapping : predecessors) {
+            TableOrigin origin = base.bindings().getOrigin(findCurrentTableId(mapping));
+            if (!origin.excludedColumnNames().isEmpty()) {
+                table.columns().stream()
+                        .filter(column -> !origin.sourceColumnNames().containsValue(column.name()))
+                        .forEach(column -> names.add(column.name()));
+            }
+        }
         return names;
     }
 
