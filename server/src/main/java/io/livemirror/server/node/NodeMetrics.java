@@ -8,6 +8,7 @@ import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.io.WriteCounters;
 import io.livemirror.objectstore.S3RequestCounter;
 import io.livemirror.session.QueryMetrics;
 import io.livemirror.session.SqlService;
@@ -87,6 +88,12 @@ final class NodeMetrics {
                 "Total duration of the log writes that took 20 ms or more",
                 Tags.empty(),
                 host.getLogStallTime().toNanos() / 1e9);
+        WriteCounters.getBytesByKind()
+                .forEach((kind, byteCount) -> addCounter(
+                        "storage.written.bytes",
+                        "Uploaded objects and local spills by kind",
+                        Tags.of("kind", kind),
+                        byteCount));
         host.getLocalSourceStatuses().forEach(status -> sampleSource(catalog, status));
         sampleMemory();
         sampleQueries();

@@ -6,6 +6,7 @@ import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.io.ReadableFile;
+import io.livemirror.core.io.WriteCounters;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
@@ -99,6 +100,7 @@ public final class ObjectOutput extends OutputStream {
         flushBuffer(true);
         ReadableFile opened = disk.openTemporaryFile(path);
         isFileRetained = true;
+        WriteCounters.addBytes("spill", flushedBytes);
         return opened;
     }
 

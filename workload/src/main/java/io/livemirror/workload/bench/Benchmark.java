@@ -9,11 +9,13 @@ import io.livemirror.workload.driver.ProgressMeter;
 import io.livemirror.workload.history.History;
 import io.livemirror.workload.history.HistoryChecker;
 import io.livemirror.workload.history.Observation;
+import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -29,6 +31,9 @@ public final class Benchmark {
     private final @Nullable ManagedCluster cluster;
     private final PrintStream progress;
     private final Report report = new Report();
+
+    /** {@code changeRate} is the changes since the warm-up began, divided by the time until all were saved */
+    private record Load(double changeRate, GeneratorDelays delays, long backpressureCount) {}
 
     /** Creates a run against {@code endpoints}, which belong to {@code cluster} if it is local. */
     public Benchmark(
@@ -67,6 +72,9 @@ public final class Benchmark {
                         progress);
                 ResourceMonitor monitor = new ResourceMonitor(endpoints, cluster)) {
             run.loadRows();
+            if (settings.scenario().hasEvent()) {
+                run.getChanges().setPeakRateFactor(ChangeMix.OVERLOAD_FACTOR);
+            }
             run.startLoad(settings.startMicros());
             long measurementStartMicros = run.getStartMicros() + Timestamps.toMicros(settings.warmUp());
             TimeWindow window = new TimeWindow(
@@ -78,8 +86,13 @@ public final class Benchmark {
             ScenarioActivity activity = new ScenarioActivity(
                     settings.scenario(), settings.scenarioClientCount(), run, window, monitor, report);
             ScanComparison comparison = new ScanComparison(run, cluster, report, progress);
+            ScenarioEvent event =
+                    settings.scenario().hasEvent() ? new ScenarioEvent(settings.scenario(), window, report) : null;
             FutureTask<Boolean> background = new FutureTask<>(() -> {
                 activity.runActivity();
+                if (event != null) {
+                    event.runEvent(run.getChanges().getFeeds());
+                }
                 if (settings.scenario() == Scenario.SCAN_COMPARISON) {
                     comparison.timeUnderLoad(window);
                 }
@@ -87,15 +100,30 @@ public final class Benchmark {
             });
             Thread.ofPlatform().name("scenario").daemon().start(background);
             PassCriteria criteria = new PassCriteria(window, report);
-            double changeRate = measureLoad(run, window, criteria);
+            Load load = measureLoad(run, window);
             awaitActivity(background);
             History history = run.finishRun(List.of());
             activity.evaluateRun(history.observations());
-            List<Observation> observations = history.observations().stream()
-                    .filter(query -> !activity.isUncachedScan(query))
-                    .filter(query -> activity.getDisruptions().stream()
+            List<Observation> ordinaryQueries = history.observations().stream()
+                    .filter(query -> !activity.isUncachedScan(query) && query.excludedSourceIndex() == null)
+                    .toList();
+            List<TimeWindow> disruptions = new ArrayList<>(activity.getDisruptions());
+            double changeRate = load.changeRate();
+            if (event != null) {
+                disruptions.add(event.evaluateRecovery(ordinaryQueries));
+                event.reportCosts(disruptions.getLast(), history.acknowledgements(), monitor);
+                changeRate = ScenarioEvent.computeSavedRate(history.acknowledgements(), window);
+            }
+            List<Observation> observations = ordinaryQueries.stream()
+                    .filter(query -> disruptions.stream()
                             .noneMatch(disruption -> disruption.containsTime(query.scheduledMicros())))
                     .toList();
+            criteria.evaluateGenerator(
+                    settings.workload().rate(),
+                    load.changeRate(),
+                    load.delays().mergeDelaysOutside(disruptions),
+                    load.backpressureCount());
+            criteria.evaluateExcludingDashboards(history.observations());
             criteria.evaluateLag(observations);
             criteria.evaluateQueries(observations);
             criteria.evaluateResources(monitor, changeRate, settings.memoryLimitBytes());
@@ -107,37 +135,36 @@ public final class Benchmark {
         }
     }
 
-    /** Reports progress until the window ends and all its changes are saved. Returns the rate that was achieved. */
-    private double measureLoad(LoadRun run, TimeWindow window, PassCriteria criteria) throws InterruptedException {
+    /** Reports progress until the window ends and all its changes are saved. */
+    private Load measureLoad(LoadRun run, TimeWindow window) throws InterruptedException {
         ChangeDriver changes = run.getChanges();
         ProgressMeter meter = new ProgressMeter(run);
         progress.println("Latencies are p50/p99. The first %d s are warm-up."
                 .formatted(settings.warmUp().toSeconds()));
-        reportProgressUntil(meter, window.startMicros());
-        changes.takeDelays();
+        reportProgressUntil(meter, window.startMicros(), () -> {});
+        GeneratorDelays delays = new GeneratorDelays(changes);
         long warmUpBackpressureCount = changes.getBackpressureCount();
-        reportProgressUntil(meter, window.endMicros());
+        reportProgressUntil(meter, window.endMicros(), delays::finishInterval);
         long savedMicros = run.awaitChanges();
+        delays.finishInterval();
         Workload workload = settings.workload();
         double localShare = settings.sourceIndexes().stream()
                 .mapToDouble(workload::getSourceShare)
                 .sum();
         double changeRate = changes.getChangeCount() / localShare * 1e6 / (savedMicros - run.getStartMicros());
-        boolean isDelayExpected =
-                settings.scenario() == Scenario.SOURCE_DOWN || settings.scenario() == Scenario.LARGE_TRANSACTION;
-        criteria.evaluateGenerator(
-                workload.rate(),
-                changeRate,
-                changes.takeDelays(),
-                changes.getBackpressureCount() - warmUpBackpressureCount,
-                isDelayExpected);
-        return changeRate;
+        return new Load(changeRate, delays, changes.getBackpressureCount() - warmUpBackpressureCount);
     }
 
-    private void reportProgressUntil(ProgressMeter meter, long endMicros) {
+    private void reportProgressUntil(ProgressMeter meter, long endMicros, Runnable perSecondAction) {
         while (Timestamps.getCurrentMicros() < endMicros) {
-            long nextMicros = Timestamps.getCurrentMicros() + PROGRESS_INTERVAL_MICROS;
-            Timestamps.sleepUntil(endMicros - nextMicros < Timestamps.MICROS_PER_SECOND ? endMicros : nextMicros);
+            long nowMicros = Timestamps.getCurrentMicros();
+            long nextMicros = nowMicros + PROGRESS_INTERVAL_MICROS;
+            TimeWindow interval = new TimeWindow(
+                    nowMicros, endMicros - nextMicros < Timestamps.MICROS_PER_SECOND ? endMicros : nextMicros);
+            for (TimeWindow second : interval.splitIntoParts(Timestamps.MICROS_PER_SECOND)) {
+                Timestamps.sleepUntil(second.endMicros());
+                perSecondAction.run();
+            }
             meter.finishInterval();
             progress.println(meter.formatProgress());
         }

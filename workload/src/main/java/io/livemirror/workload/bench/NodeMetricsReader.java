@@ -7,7 +7,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Reads the nodes' Prometheus metrics. */
 public final class NodeMetricsReader implements AutoCloseable {
@@ -50,6 +52,17 @@ public final class NodeMetricsReader implements AutoCloseable {
                 .mapToDouble(match -> Double.parseDouble(match.group(1)))
                 .reduce(Double::sum)
                 .orElse(Double.NaN);
+    }
+
+    /** Sums a metric that has one label over all nodes, by the label's value. Returns none if a node did not answer. */
+    static Map<String, Double> sumByLabel(List<String> metrics, String name) {
+        Pattern pattern = Pattern.compile("^" + name + "\\{\\w+=\"(\\w+)\"}\\s+([-+0-9.E]+)", Pattern.MULTILINE);
+        return metrics.contains("")
+                ? Map.of()
+                : metrics.stream()
+                        .flatMap(text -> pattern.matcher(text).results())
+                        .collect(Collectors.toMap(
+                                match -> match.group(1), match -> Double.parseDouble(match.group(2)), Double::sum));
     }
 
     private String fetchMetrics(String address) {

@@ -4,6 +4,7 @@ import io.livemirror.workload.driver.QueryDriver;
 import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.query.QueryRole;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,25 +12,21 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the benchmark's figures for the measured window, and decides whether the rate passes. */
 record PassCriteria(TimeWindow window, Report report) {
-    private static final double MAX_LAG_MILLIS = 50;
+    static final double MAX_LAG_MILLIS = 50;
     private static final double MAX_DASHBOARD_MILLIS = 2_000;
 
-    void evaluateGenerator(
-            long offeredRate,
-            double achievedRate,
-            Histogram delayMicros,
-            long backpressureCount,
-            boolean isDelayExpected) {
+    void evaluateGenerator(long offeredRate, double achievedRate, Histogram delayMicros, long backpressureCount) {
         double delayMillis = delayMicros.getValueAtPercentile(99) / 1000.0;
         report.putFigure("offered_rate", offeredRate);
         report.putFigure("achieved_rate", Math.round(achievedRate));
         report.putFigure("generator_delay_p99_ms", delayMillis);
         report.putFigure("backpressure_count", backpressureCount);
         report.requireCondition(
-                isDelayExpected || delayMillis < MAX_LAG_MILLIS,
+                delayMillis < MAX_LAG_MILLIS,
                 "the generator fell behind: its p99 delay was %.0f ms, %s backpressure",
                 delayMillis,
                 backpressureCount > 0 ? "with" : "without");
@@ -105,6 +102,49 @@ record PassCriteria(TimeWindow window, Report report) {
                 QueryDriver.ANALYST_TIMEOUT.toSeconds());
     }
 
+    /** The dashboards that exclude a silent source must meet the limits of lag and latency in every minute. */
+    void evaluateExcludingDashboards(List<Observation> observations) {
+        List<Observation> dashboards = observations.stream()
+                .filter(query -> query.excludedSourceIndex() != null)
+                .toList();
+        if (dashboards.isEmpty()) {
+            return;
+        }
+        double lagMillis = 0;
+        double latencyMillis = 0;
+        for (TimeWindow minute : window.splitIntoMinutes()) {
+            List<Observation> selected = minute.selectObservations(dashboards, QueryRole.DASHBOARD);
+            lagMillis = Math.max(lagMillis, Distribution.ofLag(selected).getPercentile(99));
+            latencyMillis =
+                    Math.max(latencyMillis, Distribution.ofLatency(selected).getPercentile(99));
+        }
+        report.putFigure("excluding_dashboard_lag_p99_ms", lagMillis);
+        report.putFigure("excluding_dashboard_p99_ms", latencyMillis);
+        report.requireCondition(
+                lagMillis < MAX_LAG_MILLIS && latencyMillis < MAX_DASHBOARD_MILLIS,
+                "dashboards that exclude the silent source had a p99 lag of %.0f ms and a p99 latency of %.0f ms",
+                lagMillis,
+                latencyMillis);
+    }
+
+    private void reportStorageBytes(ResourceMonitor monitor, double changeRate) {
+        Map<String, @Nullable BigDecimal> bytesByKind = new TreeMap<>();
+        double objectBytes = 0;
+        for (String kind : monitor.listObjectKinds()) {
+            double byteCount = monitor.computeRate(window, sample -> sample.getStorageBytes(kind)) / changeRate;
+            bytesByKind.put(kind, Report.roundFigure(byteCount));
+            objectBytes += byteCount;
+        }
+        report.putFigure("object_bytes_per_change_by_kind", bytesByKind);
+        report.putFigure("object_bytes_per_change", bytesByKind.isEmpty() ? Double.NaN : objectBytes);
+        report.putFigure(
+                "spill_bytes_per_change", monitor.computeRate(window, ResourceSample::getSpillBytes) / changeRate);
+        report.putFigure(
+                "disk_read_bytes_per_change", monitor.computeRate(window, ResourceSample::diskReadBytes) / changeRate);
+        report.putFigure(
+                "pool_load_bytes_per_change", monitor.computeRate(window, ResourceSample::poolLoadBytes) / changeRate);
+    }
+
     void evaluateResources(ResourceMonitor monitor, double changeRate, long memoryLimitBytes) {
         double peakMemoryBytes = monitor.computeMaximum(new TimeWindow(0, Long.MAX_VALUE), ResourceSample::memoryBytes);
         List<TimeWindow> minutes = window.splitIntoMinutes();
@@ -120,6 +160,7 @@ record PassCriteria(TimeWindow window, Report report) {
         report.putFigure(
                 "disk_write_bytes_per_change",
                 monitor.computeRate(window, ResourceSample::diskWriteBytes) / changeRate);
+        reportStorageBytes(monitor, changeRate);
         report.putFigure(
                 "file_bytes_per_row", monitor.computeMean(lastThird, ResourceSample::fileBytes) / liveRowCount);
         report.putFigure(

@@ -67,6 +67,15 @@ final class ResourceMonitor implements AutoCloseable {
         return ResourceSample.computeRate(samples, window, field);
     }
 
+    /** Lists the kinds of the objects that the nodes have uploaded. */
+    List<String> listObjectKinds() {
+        return samples.stream()
+                .flatMap(sample -> sample.storageBytesByKind().keySet().stream())
+                .filter(kind -> !kind.equals(ResourceSample.SPILL_KIND))
+                .distinct()
+                .toList();
+    }
+
     /** Returns the size of all files of a local cluster, or NaN without one. */
     double measureDiskBytes() {
         return cluster == null ? Double.NaN : cluster.measureDiskBytes();
@@ -111,11 +120,7 @@ final class ResourceMonitor implements AutoCloseable {
                         .mapToDouble(text -> sumValues(text, "livemirror_log_stall_seconds_total"))
                         .average()
                         .orElse(Double.NaN),
-                cluster == null
-                        ? Double.NaN
-                        : processes.stream()
-                                .mapToDouble(process -> sumValues(readProcessFile(process, "io"), "write_bytes:"))
-                                .sum(),
+                sumIoBytes(processes, "write_bytes:"),
                 diskBytes,
                 tableSums[0],
                 tableSums[1],
@@ -126,7 +131,19 @@ final class ResourceMonitor implements AutoCloseable {
                                         row -> Math.max(0, Long.parseLong(row.get(1)) - Long.parseLong(row.get(0)) / 2))
                                 .sum(),
                 tableSums[2],
-                tableSums[3]);
+                tableSums[3],
+                sumIoBytes(processes, "read_bytes:"),
+                metrics.stream()
+                        .mapToDouble(text -> sumValues(text, "livemirror_buffer_pool_loaded_bytes_total"))
+                        .sum(),
+                NodeMetricsReader.sumByLabel(metrics, "livemirror_storage_written_bytes_total"));
+    }
+
+    private static double sumIoBytes(List<ProcessHandle> processes, String field) {
+        return processes.stream()
+                .mapToDouble(process -> sumValues(readProcessFile(process, "io"), field))
+                .reduce(Double::sum)
+                .orElse(Double.NaN);
     }
 
     private List<List<String>> readTables() {

@@ -1,6 +1,7 @@
 package io.livemirror.workload.bench;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -11,6 +12,8 @@ import java.util.function.ToDoubleFunction;
  * @param logStallSeconds the cumulative duration of slow log writes, as a mean over the nodes
  * @param diskBytes the size of all the cluster's files
  * @param backlogRowCount the dead rows of the large tables in excess of half their live rows
+ * @param diskReadBytes the cumulative bytes that the nodes read from the device, not from the page cache
+ * @param storageBytesByKind the cumulative bytes of uploaded objects and spills; empty if a node did not answer
  */
 record ResourceSample(
         long timestampMicros,
@@ -25,7 +28,20 @@ record ResourceSample(
         double deadRowCount,
         double backlogRowCount,
         double fileBytes,
-        double rewriteCount) {
+        double rewriteCount,
+        double diskReadBytes,
+        double poolLoadBytes,
+        Map<String, Double> storageBytesByKind) {
+    static final String SPILL_KIND = "spill";
+
+    double getStorageBytes(String kind) {
+        return storageBytesByKind.isEmpty() ? Double.NaN : storageBytesByKind.getOrDefault(kind, 0.0);
+    }
+
+    double getSpillBytes() {
+        return getStorageBytes(SPILL_KIND);
+    }
+
     /**
      * Returns the increase per second of a cumulative field. On a loaded machine one sample can take longer than a short
      * {@code window}. If that has fewer than two, the nearest sample on each side of it is used as well.

@@ -2,6 +2,7 @@ package io.livemirror.workload.bench;
 
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Timestamps;
+import java.time.Duration;
 import java.util.Locale;
 
 /** A variation of the benchmark that stresses one failure mode. */
@@ -25,7 +26,11 @@ public enum Scenario {
     UNCACHED_SCAN,
     /** Deletes, updates and changes keys in files that are being rewritten, and audits whole tables meanwhile. */
     REWRITE_RACE,
-    /** Silences one source for half of the measurement. */
+    /** Quadruples the rate for 30 s. */
+    OVERLOAD,
+    /** Stops all senders for 60 s, while their sources go on committing. */
+    CATCH_UP,
+    /** Silences one source for 60 s. */
     SOURCE_DOWN,
     /** Commits a bulk transaction once a minute. */
     LARGE_TRANSACTION,
@@ -66,8 +71,15 @@ public enum Scenario {
         };
     }
 
-    public ChangeMix createChangeMix(long rate, int bulkChangeCount) {
+    /** Returns whether the scenario has a {@link ScenarioEvent}. */
+    public boolean hasEvent() {
+        return this == OVERLOAD || this == CATCH_UP || this == SOURCE_DOWN;
+    }
+
+    public ChangeMix createChangeMix(long rate, int bulkChangeCount, Duration warmUp) {
         return switch (this) {
+            case OVERLOAD ->
+                ChangeMix.DEFAULT.withOverload(Timestamps.toMicros(warmUp) + ScenarioEvent.START_DELAY_MICROS);
             case SOAK, LONG_SCAN, OVERLAPPING_SCANS -> ChangeMix.SOAK;
             case HOT_ROWS ->
                 ChangeMix.SOAK.withHotRows(Math.min(MAX_HOT_ROW_SHARE, HOT_ROW_RATE / rate), HOT_ROW_COUNT);

@@ -4,7 +4,6 @@ import io.livemirror.workload.driver.LoadRun;
 import io.livemirror.workload.driver.QueryDriver;
 import io.livemirror.workload.driver.QuerySession;
 import io.livemirror.workload.driver.SlowScan;
-import io.livemirror.workload.driver.SourceFeed;
 import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.ChangeMix;
@@ -39,7 +38,6 @@ final class ScenarioActivity {
     private static final long UNCACHED_SCAN_INTERVAL_MICROS = 5 * Timestamps.MICROS_PER_SECOND;
     private static final double MAX_UNCACHED_SCAN_MILLIS = 1_000;
     private static final long RELEASE_WAIT_MICROS = 45 * Timestamps.MICROS_PER_SECOND;
-    private static final int DOWN_SOURCE_INDEX = 1;
     private static final double MAX_GROWTH_FACTOR = 1.2;
     /** The lag limit is suspended for this long after a bulk transaction, plus 2 microseconds per change. */
     private static final long BULK_WINDOW_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
@@ -85,7 +83,7 @@ final class ScenarioActivity {
     }
 
     /** Runs during the measurement, and returns when its work is complete. */
-    void runActivity() throws SQLException, InterruptedException {
+    void runActivity() throws SQLException {
         Timestamps.sleepUntil(window.startMicros());
         switch (scenario) {
             case LONG_SCAN -> runSlowScans(1);
@@ -100,7 +98,6 @@ final class ScenarioActivity {
             case OPEN_CURSORS -> runInParallel(clientCount, this::holdCursor);
             case UNCACHED_SCAN -> runUncachedScans();
             case REWRITE_RACE -> auditRepeatedly();
-            case SOURCE_DOWN -> silenceSource();
             default -> {}
         }
     }
@@ -241,41 +238,6 @@ final class ScenarioActivity {
                     index / run.getWorkload().kind().getLargeTables().size(),
                     run.getStartMicros());
         }
-    }
-
-    private void silenceSource() throws InterruptedException {
-        List<SourceFeed> feeds = run.getChanges().getFeeds();
-        SourceFeed downFeed = feeds.get(DOWN_SOURCE_INDEX % feeds.size());
-        TimeWindow outage = window.selectPart(0.1, 0.6);
-        Timestamps.sleepUntil(outage.startMicros());
-        downFeed.setPaused(true);
-        Timestamps.sleepUntil(outage.endMicros());
-        double saveDelayMillis = feeds.stream()
-                .filter(feed -> feed.getSourceIndex() != downFeed.getSourceIndex())
-                .map(feed -> feed.readAcknowledgement(false))
-                .mapToDouble(saved -> (saved.observedMicros() - saved.watermarkMicros()) / 1000.0)
-                .max()
-                .orElse(0);
-        downFeed.setPaused(false);
-        report.putFigure("other_sources_save_delay_ms", saveDelayMillis);
-        report.requireCondition(
-                saveDelayMillis < 1_000, "other sources were saved %.0f ms late while one was down", saveDelayMillis);
-        boolean hasRecovered = false;
-        try (QuerySession session = new QuerySession(
-                run.getEndpoints(),
-                0,
-                new QuerySession.Settings(Duration.ofSeconds(10), QueryDriver.FRESHNESS_LIMIT, true))) {
-            while (!hasRecovered && window.containsTime(Timestamps.getCurrentMicros())) {
-                Thread.sleep(100);
-                hasRecovered = session.executeQuery(QueryTemplate.PROBE, 0, Timestamps.getCurrentMicros(), false)
-                                .answer()
-                        != null;
-            }
-        }
-        long recoveredMicros = Timestamps.getCurrentMicros();
-        report.putFigure("recovery_seconds", (recoveredMicros - outage.endMicros()) / 1e6);
-        report.requireCondition(hasRecovered, "freshness did not return after the source came back");
-        disruptions.add(new TimeWindow(outage.startMicros(), recoveredMicros + Timestamps.MICROS_PER_SECOND));
     }
 
     private void evaluateBulkDelay(List<Observation> observations) {

@@ -14,6 +14,10 @@ public record TimeWindow(long startMicros, long endMicros) {
         return micros >= startMicros && micros < endMicros;
     }
 
+    public boolean overlapsWindow(TimeWindow other) {
+        return startMicros < other.endMicros && other.startMicros < endMicros;
+    }
+
     /** Returns the time at {@code fraction} of this window. */
     public long interpolateTime(double fraction) {
         return startMicros + (long) (fraction * (endMicros - startMicros));
@@ -23,14 +27,21 @@ public record TimeWindow(long startMicros, long endMicros) {
         return new TimeWindow(interpolateTime(startFraction), interpolateTime(endFraction));
     }
 
-    /** Divides this window into minutes. A remainder of less than 10 seconds joins the last one. */
+    public double getSeconds() {
+        return (endMicros - startMicros) / 1e6;
+    }
+
     public List<TimeWindow> splitIntoMinutes() {
-        long minute = Timestamps.MICROS_PER_MINUTE;
-        long count = Math.max(1, (endMicros - startMicros + minute * 5 / 6) / minute);
+        return splitIntoParts(Timestamps.MICROS_PER_MINUTE);
+    }
+
+    /** Divides this window into parts of {@code partMicros}. A remainder of less than a sixth joins the last one. */
+    public List<TimeWindow> splitIntoParts(long partMicros) {
+        long count = Math.max(1, (endMicros - startMicros + partMicros * 5 / 6) / partMicros);
         return LongStream.range(0, count)
                 .mapToObj(index -> new TimeWindow(
-                        startMicros + index * minute,
-                        index == count - 1 ? endMicros : startMicros + (index + 1) * minute))
+                        startMicros + index * partMicros,
+                        index == count - 1 ? endMicros : startMicros + (index + 1) * partMicros))
                 .toList();
     }
 

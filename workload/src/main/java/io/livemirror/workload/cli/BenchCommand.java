@@ -6,6 +6,7 @@ import io.livemirror.workload.bench.BenchmarkSettings;
 import io.livemirror.workload.bench.PeerBenchmark;
 import io.livemirror.workload.bench.Report;
 import io.livemirror.workload.bench.Scenario;
+import io.livemirror.workload.bench.ScenarioEvent;
 import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.driver.QueryMix;
@@ -110,7 +111,11 @@ public final class BenchCommand extends MeasurementCommand {
         if (scenario == Scenario.SINGLE_SOURCE) {
             workloadOptions.sourceCount = 1;
         }
-        Workload workload = workloadOptions.createWorkload(scenario.createChangeMix(rate, bulkChangeCount));
+        Workload workload =
+                workloadOptions.createWorkload(scenario.createChangeMix(rate, bulkChangeCount, durations.warmUp));
+        if (scenario.hasEvent()) {
+            checkEventOptions(workload);
+        }
         if (peerName != null) {
             try (Peer peer = peerName.equalsIgnoreCase("duckdb")
                     ? new DuckDbPeer()
@@ -127,6 +132,19 @@ public final class BenchCommand extends MeasurementCommand {
         try (ManagedCluster cluster = startCluster(clusterOptions.createOptions(getMaxDefaultGibibytes()), true)) {
             return new Benchmark(settings, cluster.getEndpoints(), cluster, System.out).runBenchmark();
         }
+    }
+
+    private void checkEventOptions(Workload workload) {
+        long minSeconds = ScenarioEvent.getMinDurationSeconds(scenario);
+        WorkloadOptions.checkOption(
+                durations.duration.toSeconds() >= minSeconds,
+                "--scenario %s needs a --duration of at least %ds".formatted(scenario, minSeconds));
+        WorkloadOptions.checkOption(
+                peerName == null && workloadOptions.listSourceIndexes().size() == workload.sourceCount(),
+                "--scenario %s cannot be combined with --peer or --partition".formatted(scenario));
+        WorkloadOptions.checkOption(
+                scenario != Scenario.SOURCE_DOWN || workload.sourceCount() > ScenarioEvent.SILENT_SOURCE_INDEX,
+                "--scenario source-down needs at least 2 --sources");
     }
 
     /** The diverse workload's rows are three times as large, and its updates read them. */
@@ -146,7 +164,9 @@ public final class BenchCommand extends MeasurementCommand {
                 scenario,
                 clientCount == null ? scenario.getDefaultClientCount() : clientCount,
                 workload,
-                queryMix,
+                scenario == Scenario.SOURCE_DOWN
+                        ? queryMix.withExcludedSource(ScenarioEvent.SILENT_SOURCE_INDEX)
+                        : queryMix,
                 durations.warmUp,
                 durations.duration,
                 workloadOptions.tick,

@@ -39,6 +39,7 @@ public final class ChangeDriver implements AutoCloseable {
     private volatile long endMicros = Long.MAX_VALUE;
     private volatile boolean closed;
     private long preloadedChangeCount;
+    private int peakRateFactor = 1;
 
     public ChangeDriver(Workload workload, List<SourceFeed> feeds, Duration tick) {
         this.workload = workload;
@@ -71,12 +72,17 @@ public final class ChangeDriver implements AutoCloseable {
         preloadedChangeCount += getChangeCount();
     }
 
+    /** Makes {@link #startChanges} start enough threads for {@code factor} times the workload's rate. */
+    public void setPeakRateFactor(int factor) {
+        peakRateFactor = factor;
+    }
+
     /** Starts the threads that send the changes scheduled after {@code startMicros}. */
     public void startChanges(long startMicros) {
         feeds.forEach(feed -> feed.startChanges(startMicros));
         int changeCost = workload.kind() == WorkloadKind.DIVERSE ? 2 : 1;
         double[] rates = feeds.stream()
-                .mapToDouble(feed -> changeCost * workload.getSourceRate(feed.getSourceIndex())
+                .mapToDouble(feed -> peakRateFactor * changeCost * workload.getSourceRate(feed.getSourceIndex())
                         + BATCH_COST_IN_CHANGES * Timestamps.MICROS_PER_SECOND / tickMicros)
                 .toArray();
         int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, feeds.size());

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the probes, dashboards and analysts: one thread and connection each, on a fixed schedule. */
 public final class QueryDriver implements AutoCloseable {
@@ -56,7 +57,12 @@ public final class QueryDriver implements AutoCloseable {
         this.kind = workload.kind();
         this.listener = listener;
         addProbes(endpoints, mix.probeCount());
-        addDashboards(endpoints, mix);
+        addDashboards(endpoints, mix, mix.dashboardCount(), null);
+        if (mix.excludedSourceIndex() != null) {
+            int templateCount =
+                    QueryTemplate.listByRole(kind, QueryRole.DASHBOARD).size();
+            addDashboards(endpoints, mix, Math.min(templateCount, mix.dashboardCount()), mix.excludedSourceIndex());
+        }
         addAnalysts(endpoints, mix);
     }
 
@@ -127,17 +133,18 @@ public final class QueryDriver implements AutoCloseable {
         }
     }
 
-    private void addDashboards(ClusterEndpoints endpoints, QueryMix mix) {
-        QuerySession.Settings settings =
-                new QuerySession.Settings(DASHBOARD_TIMEOUT, FRESHNESS_LIMIT, mix.usesAggregateCache());
+    private void addDashboards(
+            ClusterEndpoints endpoints, QueryMix mix, int dashboardCount, @Nullable Integer excludedSourceIndex) {
+        QuerySession.Settings settings = new QuerySession.Settings(
+                DASHBOARD_TIMEOUT, FRESHNESS_LIMIT, mix.usesAggregateCache(), excludedSourceIndex);
         List<QueryTemplate> templates = QueryTemplate.listByRole(kind, QueryRole.DASHBOARD);
-        for (int index = 0; index < mix.dashboardCount(); index++) {
+        for (int index = 0; index < dashboardCount; index++) {
             Request request = new Request(
                     templates.get(index % templates.size()),
                     index / templates.size() % QueryTemplate.PARAMETER_SET_COUNT);
             clients.add(new Client(
                     new QuerySession(endpoints, index, settings),
-                    index * Timestamps.MICROS_PER_SECOND / mix.dashboardCount(),
+                    index * Timestamps.MICROS_PER_SECOND / dashboardCount,
                     Timestamps.MICROS_PER_SECOND,
                     1,
                     _ -> request));

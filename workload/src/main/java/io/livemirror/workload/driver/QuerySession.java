@@ -2,6 +2,7 @@ package io.livemirror.workload.driver;
 
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.model.Workload;
 import io.livemirror.workload.query.QueryTemplate;
 import io.livemirror.workload.query.WorkloadQuery;
 import java.sql.Connection;
@@ -26,8 +27,17 @@ public final class QuerySession implements AutoCloseable {
      *
      * @param timeout in whole seconds; bounds both the wait behind earlier queries and the execution
      * @param maxStaleness the freshness limit, or zero
+     * @param excludedSourceIndex the source to leave out, or null
      */
-    public record Settings(Duration timeout, Duration maxStaleness, boolean usesAggregateCache) {
+    public record Settings(
+            Duration timeout,
+            Duration maxStaleness,
+            boolean usesAggregateCache,
+            @Nullable Integer excludedSourceIndex) {
+        public Settings(Duration timeout, Duration maxStaleness, boolean usesAggregateCache) {
+            this(timeout, maxStaleness, usesAggregateCache, null);
+        }
+
         List<String> formatStatements() {
             List<String> statements =
                     new ArrayList<>(List.of("SET TimeZone = 'UTC'", "SET statement_timeout = " + timeout.toMillis()));
@@ -36,6 +46,9 @@ public final class QuerySession implements AutoCloseable {
             }
             if (!usesAggregateCache) {
                 statements.add("SET aggregate_cache = off");
+            }
+            if (excludedSourceIndex != null) {
+                statements.add("SET excluded_sources = '%s'".formatted(Workload.formatSourceName(excludedSourceIndex)));
             }
             return statements;
         }
@@ -118,7 +131,8 @@ public final class QuerySession implements AutoCloseable {
                 Timestamps.getCurrentMicros(),
                 answer,
                 failure == null ? null : failure.getSQLState(),
-                failure == null ? null : failure.getMessage());
+                failure == null ? null : failure.getMessage(),
+                settings.excludedSourceIndex());
     }
 
     /** Returns the snapshot timestamp that the last result reported, or 0. */

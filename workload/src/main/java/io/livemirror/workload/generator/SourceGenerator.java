@@ -27,7 +27,8 @@ public final class SourceGenerator {
 
     private static final int LARGE_SIZE = 5_000;
     private static final int LARGE_PERIOD = 100_000;
-    private static final double MEAN_SIZE = 4 + (double) LARGE_SIZE / LARGE_PERIOD;
+    /** The mean number of changes in a transaction. */
+    public static final double MEAN_SIZE = 4 + (double) LARGE_SIZE / LARGE_PERIOD;
     /** Sizes from 1 to 12 with a mean of 4. */
     private static final WeightedChoice SIZE_CHOICE = new WeightedChoice(12, 16, 18, 16, 15, 11, 8, 5, 4, 3, 2, 1, 1);
 
@@ -104,6 +105,10 @@ public final class SourceGenerator {
         }
     }
 
+    public int getSourceIndex() {
+        return sourceIndex;
+    }
+
     /** Returns the sequence of the last generated transaction. */
     public long getSequence() {
         return sequence;
@@ -177,7 +182,7 @@ public final class SourceGenerator {
     }
 
     private void scheduleNextTransaction() {
-        elapsedMicros += meanIntervalMicros * random.nextExponential();
+        elapsedMicros += meanIntervalMicros / workload.mix().getRateFactor(elapsedMicros) * random.nextExponential();
         nextCommitMicros = startMicros + 1 + (long) elapsedMicros;
     }
 

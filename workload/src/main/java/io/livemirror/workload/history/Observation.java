@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxStalenessMicros the query's freshness limit, or 0
  * @param answer null if the query failed
  * @param sqlState the failure's code, or null
+ * @param excludedSourceIndex the source that the query left out, or null
  */
 public record Observation(
         QueryTemplate template,
@@ -26,7 +27,8 @@ public record Observation(
         long receivedMicros,
         @Nullable Answer answer,
         @Nullable String sqlState,
-        @Nullable String errorMessage) {
+        @Nullable String errorMessage,
+        @Nullable Integer excludedSourceIndex) {
     public static final String STALENESS_STATE = "72000";
 
     /**
@@ -41,6 +43,38 @@ public record Observation(
             long nowMicros,
             long[] totals,
             @Nullable List<List<String>> rows) {}
+
+    /** Creates the observation of a query over all sources. */
+    public Observation(
+            QueryTemplate template,
+            long parameter,
+            int connectionId,
+            int nodeIndex,
+            long maxStalenessMicros,
+            long scheduledMicros,
+            long sentMicros,
+            long receivedMicros,
+            @Nullable Answer answer,
+            @Nullable String sqlState,
+            @Nullable String errorMessage) {
+        this(
+                template,
+                parameter,
+                connectionId,
+                nodeIndex,
+                maxStalenessMicros,
+                scheduledMicros,
+                sentMicros,
+                receivedMicros,
+                answer,
+                sqlState,
+                errorMessage,
+                null);
+    }
+
+    public boolean includesSource(int sourceIndex) {
+        return excludedSourceIndex == null || excludedSourceIndex != sourceIndex;
+    }
 
     public WorkloadQuery createQuery() {
         return template.createQuery(parameter);

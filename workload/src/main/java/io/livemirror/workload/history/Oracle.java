@@ -74,6 +74,9 @@ final class Oracle {
         WorkloadQuery.Evaluation evaluation = answer.rows() == null ? null : query.createEvaluation(answer.nowMicros());
         expectations.add(new Expectation(observation, answer, query, totals, evaluation));
         commonStops.add(new Stop(answer.snapshotMicros(), source -> {
+            if (!observation.includesSource(source.getSourceIndex())) {
+                return;
+            }
             long[] terms = query.computeExpectedTotals(source);
             for (int index = 0; index < terms.length; index++) {
                 totals.addAndGet(index, terms[index]);

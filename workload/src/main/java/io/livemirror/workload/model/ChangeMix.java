@@ -11,6 +11,7 @@ package io.livemirror.workload.model;
  * @param hasKeyChanges whether a delete followed by an insert is sent as an update that changes the key
  * @param updatesOnlyWideTable whether the last large table takes the changes of all of them
  * @param completesUpdates whether updates that would omit columns carry the complete row
+ * @param overloadStartMicros how long after the first change the rate rises by {@link #OVERLOAD_FACTOR}, or 0
  */
 public record ChangeMix(
         double insertShare,
@@ -21,15 +22,18 @@ public record ChangeMix(
         long bulkIntervalMicros,
         boolean hasKeyChanges,
         boolean updatesOnlyWideTable,
-        boolean completesUpdates) {
+        boolean completesUpdates,
+        long overloadStartMicros) {
+    public static final int OVERLOAD_FACTOR = 4;
+    public static final long OVERLOAD_MICROS = 30 * Timestamps.MICROS_PER_SECOND;
     public static final long FIRST_BULK_MICROS = 35 * Timestamps.MICROS_PER_SECOND;
 
-    public static final ChangeMix DEFAULT = new ChangeMix(0.3, 0.2, 0, 0, 0, 0, false, false, false);
+    public static final ChangeMix DEFAULT = new ChangeMix(0.3, 0.2, 0, 0, 0, 0, false, false, false, 0);
     /** Keeps the number of live rows constant. */
-    public static final ChangeMix SOAK = new ChangeMix(0.3, 0.3, 0, 0, 0, 0, false, false, false);
+    public static final ChangeMix SOAK = new ChangeMix(0.3, 0.3, 0, 0, 0, 0, false, false, false, 0);
 
     public static ChangeMix createWideUpdates(boolean completesUpdates) {
-        return new ChangeMix(0, 0, 0, 0, 0, 0, false, true, completesUpdates);
+        return new ChangeMix(0, 0, 0, 0, 0, 0, false, true, completesUpdates, 0);
     }
 
     public ChangeMix withHotRows(double share, int rowCount) {
@@ -42,7 +46,8 @@ public record ChangeMix(
                 bulkIntervalMicros,
                 hasKeyChanges,
                 updatesOnlyWideTable,
-                completesUpdates);
+                completesUpdates,
+                overloadStartMicros);
     }
 
     public ChangeMix withBulkTransactions(int changeCount, long intervalMicros) {
@@ -55,7 +60,30 @@ public record ChangeMix(
                 intervalMicros,
                 hasKeyChanges,
                 updatesOnlyWideTable,
-                completesUpdates);
+                completesUpdates,
+                overloadStartMicros);
+    }
+
+    public ChangeMix withOverload(long startMicros) {
+        return new ChangeMix(
+                insertShare,
+                deleteShare,
+                hotRowShare,
+                hotRowCount,
+                bulkChangeCount,
+                bulkIntervalMicros,
+                hasKeyChanges,
+                updatesOnlyWideTable,
+                completesUpdates,
+                startMicros);
+    }
+
+    /** Returns the multiple of the workload's rate that applies {@code elapsedMicros} after the first change. */
+    public int getRateFactor(double elapsedMicros) {
+        boolean isOverloaded = overloadStartMicros > 0
+                && elapsedMicros >= overloadStartMicros
+                && elapsedMicros < overloadStartMicros + OVERLOAD_MICROS;
+        return isOverloaded ? OVERLOAD_FACTOR : 1;
     }
 
     public ChangeMix withKeyChanges() {
@@ -68,6 +96,7 @@ public record ChangeMix(
                 bulkIntervalMicros,
                 true,
                 updatesOnlyWideTable,
-                completesUpdates);
+                completesUpdates,
+                overloadStartMicros);
     }
 }

@@ -68,7 +68,7 @@ class PassCriteriaTest {
     void failsWhenTheGeneratorFallsBehind() throws IOException {
         Histogram delayMicros = new Histogram(2);
         delayMicros.recordValue(80_000);
-        criteria.evaluateGenerator(1_000, 900, delayMicros, 0, false);
+        criteria.evaluateGenerator(1_000, 900, delayMicros, 0);
         assertThat(printJson().get("failures").get(0).asText()).contains("the generator fell behind");
     }
 

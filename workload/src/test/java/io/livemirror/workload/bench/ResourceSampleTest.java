@@ -3,6 +3,7 @@ package io.livemirror.workload.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ResourceSampleTest {
@@ -29,6 +30,7 @@ class ResourceSampleTest {
     }
 
     private static ResourceSample createSample(long timestampSeconds, double cpuSeconds) {
-        return new ResourceSample(timestampSeconds * 1_000_000, cpuSeconds, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        return new ResourceSample(
+                timestampSeconds * 1_000_000, cpuSeconds, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of());
     }
 }
