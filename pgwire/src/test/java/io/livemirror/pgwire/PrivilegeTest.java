@@ -241,9 +241,11 @@ class PrivilegeTest extends ServerTestBase {
     void ingestGrantIsSeparateFromReading() throws IOException {
         client.queryRows("CREATE SOURCE a; CREATE SOURCE b; GRANT INGEST ON SOURCE a TO analyst");
         Catalog catalog = server.getCatalogService().getCatalog();
-        assertThat(catalog.findRole("analyst").canIngest(catalog.findSource("a").id()))
+        assertThat(catalog.findRole("analyst")
+                        .canIngest(catalog, catalog.findSource("a").id()))
                 .isTrue();
-        assertThat(catalog.findRole("analyst").canIngest(catalog.findSource("b").id()))
+        assertThat(catalog.findRole("analyst")
+                        .canIngest(catalog, catalog.findSource("b").id()))
                 .isFalse();
         assertThat(analyst.queryError("TABLE parcel")).startsWith(DENIED);
         client.queryRows("DROP SOURCE a");

@@ -66,7 +66,9 @@ record PendingDefinitions(
     /** Follows the commit. A statement on rights can repeat one that has failed here, so it covers the earlier versions too. */
     void requireRevocations(SqlService service) {
         boolean isRepetition = catalog.equals(base)
-                && changes.stream().anyMatch(change -> change.commandTag().matches("REVOKE|(ALTER|DROP) ROLE"));
+                && changes.stream()
+                        .anyMatch(change -> change.commandTag()
+                                .matches("REVOKE|(ALTER|DROP|REVOKE) ROLE|REASSIGN OWNED|ALTER (SCHEMA|VIEW)"));
         service.environment.propagator().requireRevocations(isRepetition ? 0 : base.version());
     }
 

@@ -1,7 +1,6 @@
 package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.cluster.query.QueryResult;
@@ -37,7 +36,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +49,7 @@ final class QueryRunner {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(2);
 
     /** A plan, the catalog in which its names were resolved, and that catalog without the transaction's uncommitted DDL. */
-    record Plan(PlannedQuery query, Catalog catalog, Catalog committedCatalog) {}
+    record Plan(PlannedQuery query, Catalog catalog, Catalog committedCatalog, Privileges privileges) {}
 
     private final SessionState state;
     private final SessionSnapshots snapshots;
@@ -118,9 +116,8 @@ final class QueryRunner {
 
     private Runnable createAccessCheck(Plan plan) {
         Authorization authorization = state.getAuthorization();
-        Consumer<RoleDefinition> check = Privileges.createRecheck(
-                authorization.currentRole(), plan.catalog, plan.query.reads(), state.service::getCatalog);
-        return () -> check.accept(state.reauthorizeRole(authorization));
+        Privileges privileges = plan.privileges;
+        return () -> privileges.recheckRights(state.reauthorizeRole(authorization), state.getRoleCatalog());
     }
 
     private RowSource runWithRestarts(Supplier<RowSource> execution) {
@@ -186,7 +183,15 @@ final class QueryRunner {
                 declaredTypes,
                 state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources(),
                 state.settings.getValue(Settings.EXCHANGE_MIN_ROWS));
-        Privileges.requireSelect(state.getCurrentRole(), catalog, query.reads());
+        Privileges privileges = Privileges.requireSelect(
+                state.getCurrentRole(),
+                query.reads(),
+                catalog,
+                conflict == null
+                        ? committed
+                        : Objects.requireNonNull(state.transaction.getDefinitions())
+                                .base(),
+                state.getRoleCatalog());
         if (conflict != null && !readsSameRelations(query, catalog, committed)) {
             throw new LivemirrorException(
                     SqlState.SERIALIZATION_FAILURE,
@@ -194,7 +199,7 @@ final class QueryRunner {
                             + conflict.getMessage(),
                     conflict);
         }
-        return new Plan(query, catalog, committed);
+        return new Plan(query, catalog, committed, privileges);
     }
 
     CatalogLookup createLookup(Catalog catalog) {

@@ -2,6 +2,7 @@ package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.RoleRights;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.SearchPath;
@@ -53,8 +54,11 @@ final class SessionState {
 
     SearchPath getSearchPath() {
         String roleName = settings.getValue(Settings.ROLE);
-        return SearchPath.fromSetting(
+        SearchPath path = SearchPath.fromSetting(
                 settings.getValue(Settings.SEARCH_PATH), roleName.equals(NO_ROLE) ? activity.getRoleName() : roleName);
+        Catalog catalog = transaction.getNewestCatalog();
+        RoleDefinition role = catalog.getAccess().schemas().isEmpty() ? null : findRole(catalog, roleName);
+        return role == null ? path : path.retainUsableSchemas(new RoleRights(catalog, role));
     }
 
     /** Returns the role whose rights apply. They are read anew each time, so a REVOKE affects open sessions. */
@@ -176,6 +180,6 @@ final class SessionState {
         if (role == null) {
             throw new LivemirrorException(SqlState.INVALID_PARAMETER_VALUE, "role \"" + roleName + "\" does not exist");
         }
-        return new Authorization(sessionRole, role);
+        return Authorization.authorizeRole(catalog, sessionRole, role);
     }
 }

@@ -1,15 +1,17 @@
 package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.Grant;
+import io.livemirror.cluster.catalog.Namespace;
 import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.RoleRights;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.relation.MetadataCache;
 import io.livemirror.definition.security.Authorization;
-import io.livemirror.definition.security.Privileges;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Literal;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The session as one statement's expressions and virtual tables see it. It keeps the values of the statement's start. */
@@ -37,7 +40,7 @@ final class StatementContext implements EvaluationContext, CatalogSession {
     private final ZoneId timeZone;
     private final long transactionMicros;
     private final long statementMicros;
-    private final Map<String, RoleDefinition> rolesByName = new ConcurrentHashMap<>();
+    private final Map<String, RoleRights> rightsByRoleName = new ConcurrentHashMap<>();
     private volatile @Nullable DatabaseMetadata metadata;
 
     StatementContext(SessionState state, Catalog catalog, List<Literal> parameters) {
@@ -149,20 +152,44 @@ final class StatementContext implements EvaluationContext, CatalogSession {
     @Override
     public boolean canSelect(String roleName, RelationMetadata relation, @Nullable String columnName) {
         int relationId = MetadataCache.getObjectId(relation.oid());
-        RoleDefinition reader =
-                roleName.equals(role.name()) ? role : rolesByName.computeIfAbsent(roleName, catalog::findRole);
-        if (relationId == 0 || reader == null) {
-            return reader != null;
-        }
-        TableDefinition table = catalog.tables().get(relationId);
-        if (table == null || columnName == null) {
-            return Privileges.canSelectRelation(reader, relationId);
-        }
-        int columnId = table.schema()
-                .columns()
-                .get(table.schema().findColumnIndex(columnName))
-                .id();
-        return Privileges.canSelectColumn(reader, relationId, columnId);
+        TableSchema table = catalog.findTableSchema(relationId);
+        return (table == null || columnName == null)
+                ? hasTablePrivilege(roleName, relation, "SELECT")
+                : getRights(roleName)
+                        .canSelectColumn(
+                                relationId,
+                                table.columns()
+                                        .get(table.findColumnIndex(columnName))
+                                        .id());
+    }
+
+    @Override
+    public boolean hasTablePrivilege(String roleName, RelationMetadata relation, String privilege) {
+        int relationId = MetadataCache.getObjectId(relation.oid());
+        return privilege.equals("SELECT")
+                && (relationId == 0 || getRights(roleName).hasPrivilege(relationId, Grant.Privilege.SELECT));
+    }
+
+    @Override
+    public boolean hasNamespacePrivilege(String roleName, @Nullable String schemaName, String privilege) {
+        return Stream.of(Namespace.Privilege.values())
+                .anyMatch(kind ->
+                        kind.name().equals(privilege) && getRights(roleName).hasNamespacePrivilege(schemaName, kind));
+    }
+
+    @Override
+    public boolean hasRightsOf(String roleName, long groupOid) {
+        return getRights(roleName).hasRightsOf(MetadataCache.getObjectId(groupOid));
+    }
+
+    private RoleRights getRights(String roleName) {
+        return rightsByRoleName.computeIfAbsent(
+                roleName,
+                _ -> new RoleRights(
+                        catalog,
+                        roleName.equals(role.name())
+                                ? role
+                                : Objects.requireNonNullElse(catalog.findRole(roleName), RoleDefinition.EMPTY_PUBLIC)));
     }
 
     @Override

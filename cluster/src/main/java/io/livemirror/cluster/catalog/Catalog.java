@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definitionVersion the last version that changed more than the nodes and the placements, and so can change an
  *     answer; 0 if an earlier release wrote it
+ * @param access null while it has its initial value, as it has below feature level 3
  * @param reusedNames null if it is empty, as it is below feature level 3 and without a pushed source
  */
 public record Catalog(
@@ -35,6 +36,7 @@ public record Catalog(
         SortedMap<Integer, RoleDefinition> roles,
         SortedMap<Integer, NodeDefinition> nodes,
         BindingRegistry bindings,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccessControl access,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReusedNames reusedNames) {
     /** The name of the database and of its first administrator. */
     public static final String DEFAULT_NAME = "livemirror";
@@ -74,6 +76,7 @@ public record Catalog(
                 new TreeMap<>(Map.of(administrator.id(), administrator)),
                 new TreeMap<>(),
                 BindingRegistry.EMPTY,
+                null,
                 null);
     }
 
@@ -89,6 +92,11 @@ public record Catalog(
                         && table.schema().schemaName().equals(schemaName));
     }
 
+    public @Nullable TableSchema findTableSchema(int tableId) {
+        TableDefinition table = tables.get(tableId);
+        return table == null ? null : table.schema();
+    }
+
     public @Nullable ViewDefinition findView(String schemaName, String name) {
         return findFirst(
                 views.values(),
@@ -100,7 +108,11 @@ public record Catalog(
     }
 
     public @Nullable RoleDefinition findRole(String name) {
-        return findFirst(roles.values(), role -> role.name().equals(name));
+        return findFirst(roles.values(), role -> role.name().equals(name) && role.id() != RoleDefinition.PUBLIC_ID);
+    }
+
+    public AccessControl getAccess() {
+        return access == null ? AccessControl.INITIAL : access;
     }
 
     private static <T> @Nullable T findFirst(Collection<T> values, Predicate<T> predicate) {

@@ -57,6 +57,7 @@ public record CatalogComparison(Catalog known, Catalog stored) {
         }
         catalog.roles().values().forEach(role -> objects.put("role \"" + role.name() + '"', role));
         catalog.schemaNames().forEach(name -> objects.put("schema \"" + name + '"', name));
+        objects.put("the list of memberships, owners and schema privileges", catalog.getAccess());
         objects.put("the number of serving replicas", catalog.servingReplicaCount());
         return objects;
     }

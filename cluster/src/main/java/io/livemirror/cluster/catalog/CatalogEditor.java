@@ -20,6 +20,7 @@ public final class CatalogEditor {
     private final SortedMap<Integer, NodeDefinition> nodes;
     private ClusterIdentity identity;
     private BindingRegistry bindings;
+    private AccessControl access;
     private ReusedNames reusedNames;
     private FeatureLevels features;
     private int nextId;
@@ -35,6 +36,7 @@ public final class CatalogEditor {
         nodes = new TreeMap<>(base.nodes());
         identity = base.identity();
         bindings = base.bindings();
+        access = base.getAccess();
         reusedNames = Objects.requireNonNullElse(base.reusedNames(), ReusedNames.EMPTY);
         features = base.features();
         nextId = base.nextId();
@@ -66,6 +68,7 @@ public final class CatalogEditor {
 
     public void removeSchema(String name) {
         schemaNames.remove(name);
+        access = access.withoutSchema(name);
     }
 
     public void putTable(TableDefinition table) {
@@ -76,6 +79,25 @@ public final class CatalogEditor {
     public void putSuccessorTable(@Nullable TableDefinition previous, TableDefinition table) {
         tables.put(table.schema().id(), table);
         updateReusedNames(names -> names.withTable(previous, table));
+        if (previous == null) {
+            initializeRights(table.schema().id(), table.schema().schemaName(), AccessControl.SUPERUSERS_ID, false);
+        }
+    }
+
+    /** Makes {@code creatorId} the owner of a new relation, and applies its default privileges. */
+    public void initializeRights(int relationId, String schemaName, int creatorId, boolean isWritable) {
+        access = access.withOwner(relationId, creatorId);
+        for (AccessControl.DefaultPrivilege entry : access.defaultPrivileges()) {
+            if (entry.appliesTo(creatorId, schemaName) && (isWritable || entry.privilege() == Grant.Privilege.SELECT)) {
+                RoleDefinition grantee = Objects.requireNonNull(roles.get(entry.granteeId()));
+                putRole(grantee.withGrants(AccessControl.setElement(
+                        grantee.grants(), new Grant(entry.privilege(), relationId, List.of()), true)));
+            }
+        }
+    }
+
+    public void updateAccess(UnaryOperator<AccessControl> update) {
+        access = update.apply(access);
     }
 
     /** Without a pushed source no log has former names, so the records are discarded. */
@@ -115,6 +137,7 @@ public final class CatalogEditor {
         updateReusedNames(names -> table == null ? names : names.withFormerName(table.schema()));
         views.remove(id);
         roles.remove(id);
+        access = access.withoutObject(id);
     }
 
     public void putNode(NodeDefinition node) {
@@ -176,6 +199,7 @@ public final class CatalogEditor {
                 roles,
                 nodes,
                 bindings,
+                access.equals(AccessControl.INITIAL) ? null : access,
                 retainedNames.equals(ReusedNames.EMPTY) ? null : retainedNames);
     }
 }

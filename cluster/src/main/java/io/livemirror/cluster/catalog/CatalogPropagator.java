@@ -182,8 +182,7 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
     }
 
     private void recordRevocation(Catalog catalog) {
-        if (previousCatalog.roles().values().stream()
-                .anyMatch(role -> !role.isCoveredBy(catalog.roles().get(role.id())))) {
+        if (AccessControl.hasRevocation(previousCatalog, catalog)) {
             revocationVersion = catalog.version();
         }
         recordTablesVersion(catalog);

@@ -19,7 +19,12 @@ public record Grant(
         SELECT,
         INGEST,
         /** Allows nothing, and becomes SELECT once the role has it for each source of the column. Needs feature level 2. */
-        PENDING_SELECT
+        PENDING_SELECT,
+        /** This and the following apply to writable tables, and need feature level 3. */
+        INSERT,
+        UPDATE,
+        DELETE,
+        TRUNCATE
     }
 
     public Grant {

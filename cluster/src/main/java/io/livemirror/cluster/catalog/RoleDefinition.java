@@ -21,6 +21,12 @@ public record RoleDefinition(
         @Nullable String scramVerifier,
         Map<String, String> settings,
         List<Grant> grants) {
+    /** The id of the entry that holds the grants to PUBLIC. It exists from the first of them, and needs feature level 3. */
+    public static final int PUBLIC_ID = 0;
+
+    public static final RoleDefinition EMPTY_PUBLIC =
+            new RoleDefinition(PUBLIC_ID, "public", false, false, null, Map.of(), List.of());
+
     public RoleDefinition {
         settings = Map.copyOf(settings);
         grants = List.copyOf(grants);
@@ -44,10 +50,8 @@ public record RoleDefinition(
         return new RoleDefinition(id, name, administrator, canLogin, scramVerifier, settings, newGrants);
     }
 
-    public boolean canIngest(int sourceId) {
-        return administrator
-                || grants.stream()
-                        .anyMatch(grant -> grant.privilege() == Grant.Privilege.INGEST && grant.objectId() == sourceId);
+    public boolean canIngest(Catalog catalog, int sourceId) {
+        return new RoleRights(catalog, this).hasPrivilege(sourceId, Grant.Privilege.INGEST);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.livemirror.definition.ddl;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
@@ -8,6 +9,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.relation.Relation;
 import java.util.Objects;
@@ -32,6 +34,31 @@ final class CatalogObjects {
             throw createMissing(SqlState.UNDEFINED_OBJECT, "role", name);
         }
         return role;
+    }
+
+    /** Like {@link #getRole}, but also accepts CURRENT_USER. */
+    static RoleDefinition resolveRole(Catalog catalog, String name, RoleDefinition currentRole) {
+        return getRole(catalog, name.equals(DefinitionStatement.CURRENT_USER) ? currentRole.name() : name);
+    }
+
+    /** Like {@link #resolveRole}, but also accepts PUBLIC, whose entry it creates. */
+    static RoleDefinition resolveGrantee(CatalogEditor editor, String name, RoleDefinition currentRole) {
+        Catalog catalog = editor.getCatalog();
+        if (!name.equals(RoleDefinition.EMPTY_PUBLIC.name())) {
+            return resolveRole(catalog, name, currentRole);
+        }
+        TableStatements.requireLevel3(catalog, "a privilege of PUBLIC");
+        RoleDefinition grantee = catalog.roles().getOrDefault(RoleDefinition.PUBLIC_ID, RoleDefinition.EMPTY_PUBLIC);
+        editor.putRole(grantee);
+        return grantee;
+    }
+
+    static Relation getRelation(Catalog catalog, SearchPath searchPath, QualifiedName name) {
+        Relation relation = searchPath.findRelation(catalog, name.schemaName(), name.name());
+        if (relation == null) {
+            throw createMissing(SqlState.UNDEFINED_TABLE, "relation", name);
+        }
+        return relation;
     }
 
     static TableDefinition getTable(Catalog catalog, SearchPath searchPath, QualifiedName name) {

@@ -1,5 +1,6 @@
 package io.livemirror.definition.ddl;
 
+import io.livemirror.cluster.catalog.AccessControl;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
@@ -9,6 +10,8 @@ import io.livemirror.definition.security.Authorization;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.DefinitionStatement.ActivateSource;
+import io.livemirror.sql.ast.DefinitionStatement.AlterDefaultPrivileges;
+import io.livemirror.sql.ast.DefinitionStatement.AlterOwner;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRole;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRoleSetting;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
@@ -20,12 +23,13 @@ import io.livemirror.sql.ast.DefinitionStatement.CreateView;
 import io.livemirror.sql.ast.DefinitionStatement.Drop;
 import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
 import io.livemirror.sql.ast.DefinitionStatement.Grant;
+import io.livemirror.sql.ast.DefinitionStatement.GrantMembership;
+import io.livemirror.sql.ast.DefinitionStatement.ReassignOwned;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceOptions;
-import org.jspecify.annotations.Nullable;
 
 /** Checks the right to run a DDL statement, and translates it to a {@link CatalogChange}. */
 public final class DefinitionCompiler {
@@ -45,18 +49,32 @@ public final class DefinitionCompiler {
             SearchPath searchPath,
             EvaluationContext context) {
         RoleDefinition role = authorization.currentRole();
-        requirePermission(statement, role);
+        new DefinitionPermissions(catalog, searchPath, role).requirePermission(statement);
         CatalogChange change = translateStatement(statement, catalog, role, searchPath, context);
         CatalogChange.Edit edit = (editor, notices) -> {
             // Either role can lose its rights, or be dropped, between the statement and the commit.
             Catalog current = editor.getCatalog();
-            requirePermission(
-                    statement,
-                    authorization.hasDroppedRole(current)
-                            ? null
-                            : authorization.reloadRoles(current).currentRole());
+            if (authorization.hasDroppedRole(current)) {
+                throw new LivemirrorException(
+                        SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: the statement's role was dropped");
+            }
+            RoleDefinition currentRole = authorization.reloadRoles(current).currentRole();
+            // The statement was compiled for a superuser, so what it creates would belong to the superusers.
+            if (role.administrator() && !currentRole.administrator()) {
+                throw DefinitionPermissions.createSuperuserDenial();
+            }
+            new DefinitionPermissions(current, searchPath, currentRole).requirePermission(statement);
             change.edit().apply(editor, notices);
-            if (requiresPassword && !RoleStatements.hasAdministratorWithPassword(editor.getCatalog())) {
+            Catalog edited = editor.getCatalog();
+            if (!currentRole.administrator() && !edited.tables().equals(current.tables())) {
+                throw new LivemirrorException(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "permission denied: only a superuser can change or drop a mirrored table");
+            }
+            if (edited.access() != null) {
+                TableStatements.requireLevel3(edited, change.commandTag());
+            }
+            if (requiresPassword && !RoleStatements.hasAdministratorWithPassword(edited)) {
                 throw new LivemirrorException(
                         SqlState.OBJECT_IN_USE,
                         "the cluster must keep at least one superuser that can log in and has a password");
@@ -73,13 +91,6 @@ public final class DefinitionCompiler {
                         : change.commitCheck());
     }
 
-    private static void requirePermission(DefinitionStatement statement, @Nullable RoleDefinition role) {
-        if (role == null || !(role.administrator() || changesOwnPasswordOrSettings(statement, role.name()))) {
-            throw new LivemirrorException(
-                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser can change definitions");
-        }
-    }
-
     private CatalogChange translateStatement(
             DefinitionStatement statement,
             Catalog catalog,
@@ -87,11 +98,18 @@ public final class DefinitionCompiler {
             SearchPath searchPath,
             EvaluationContext context) {
         TableStatements tables = new TableStatements(searchPath, context);
+        OwnerStatements owners = new OwnerStatements(searchPath, role);
         return switch (statement) {
             case CreateTable create -> tables.compileCreate(create);
             case AlterTable alter -> tables.compileAlter(alter);
-            case CreateView create -> ViewStatements.compileCreate(create, searchPath, context);
-            case CreateSchema create -> compileCreateSchema(create);
+            case CreateView create ->
+                ViewStatements.compileCreate(create, searchPath, context, AccessControl.getCreatorId(role));
+            case CreateSchema create -> owners.compileCreateSchema(create);
+            case AlterOwner alter -> owners.compileAlter(alter);
+            case ReassignOwned reassignment -> owners.compileReassignment(reassignment);
+            case GrantMembership grant -> RoleStatements.compileMembership(grant, role);
+            case AlterDefaultPrivileges alter ->
+                new GrantStatement(alter.grant(), searchPath, role).compileDefaults(alter.creatorNames());
             case Drop drop -> DropStatements.compileDrop(drop, searchPath, role.name());
             case CreateSource create -> sources.compileCreate(create, catalog);
             case ActivateSource activate -> sources.compileActivate(activate, catalog);
@@ -101,33 +119,10 @@ public final class DefinitionCompiler {
             case FinishSource finish -> sources.compileFinish(finish, catalog);
             case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);
             case ReloadSourceTable reload -> SourceStatements.compileReload(reload, searchPath);
-            case CreateRole create -> RoleStatements.compileCreate(create);
+            case CreateRole create -> RoleStatements.compileCreate(create, role);
             case AlterRole alter -> RoleStatements.compileAlter(alter);
             case AlterRoleSetting alter -> RoleStatements.compileSetting(alter, context.getTimeZone());
-            case Grant grant -> new GrantStatement(grant, searchPath).compile();
+            case Grant grant -> new GrantStatement(grant, searchPath, role).compile();
         };
-    }
-
-    private static boolean changesOwnPasswordOrSettings(DefinitionStatement statement, String roleName) {
-        return switch (statement) {
-            case AlterRoleSetting alter -> alter.name().equals(roleName);
-            case AlterRole alter ->
-                alter.name().equals(roleName)
-                        && alter.options().login() == null
-                        && alter.options().superuser() == null;
-            default -> false;
-        };
-    }
-
-    private static CatalogChange compileCreateSchema(CreateSchema create) {
-        return new CatalogChange("CREATE SCHEMA", (editor, notices) -> {
-            CatalogObjects.requireUserSchemaName(create.name());
-            if (editor.getCatalog().schemaNames().contains(create.name())) {
-                CatalogObjects.reportDuplicate(
-                        SqlState.DUPLICATE_SCHEMA, "schema", create.name(), create.ifNotExists(), notices);
-            } else {
-                editor.addSchema(create.name());
-            }
-        });
     }
 }

@@ -100,6 +100,12 @@ final class DropStatements {
         }
         RoleDefinition role = catalog.findRole(name);
         if (role != null) {
+            if (catalog.getAccess().ownsAnyObject(role.id())) {
+                throw new LivemirrorException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "role \"%s\" cannot be dropped because it owns objects; drop them or use REASSIGN OWNED"
+                                .formatted(name));
+            }
             objectIds.add(role.id());
         }
         return role != null;

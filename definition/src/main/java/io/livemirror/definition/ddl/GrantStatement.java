@@ -1,7 +1,10 @@
 package io.livemirror.definition.ddl;
 
+import io.livemirror.cluster.catalog.AccessControl;
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.Grant;
+import io.livemirror.cluster.catalog.Namespace;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -12,53 +15,75 @@ import io.livemirror.sql.ast.DefinitionStatement.GrantTarget;
 import io.livemirror.sql.ast.DefinitionStatement.Privilege;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.relation.Relation;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** GRANT and REVOKE. A column grant is stored as one {@link Grant} per column. */
+/** GRANT and REVOKE of privileges, and ALTER DEFAULT PRIVILEGES. A column grant is stored as one {@link Grant} per column. */
 final class GrantStatement {
     private final DefinitionStatement.Grant statement;
     private final SearchPath searchPath;
+    private final RoleDefinition currentRole;
+    private final List<String> validNames;
 
-    GrantStatement(DefinitionStatement.Grant statement, SearchPath searchPath) {
+    GrantStatement(DefinitionStatement.Grant statement, SearchPath searchPath, RoleDefinition currentRole) {
         this.statement = statement;
         this.searchPath = searchPath;
+        this.currentRole = currentRole;
+        validNames = switch (statement.target()) {
+            case TABLE, ALL_TABLES_IN_SCHEMA -> List.of("select", "insert", "update", "delete", "truncate");
+            case SOURCE -> List.of("ingest");
+            case SCHEMA -> List.of("usage", "create");
+            case DATABASE -> List.of("create", "temporary", "temp", "connect");
+        };
+        statement.privileges().forEach(this::requireValidPrivilege);
     }
 
     CatalogChange compile() {
-        statement.privileges().forEach(this::requireValidPrivilege);
-        if (statement.roleNames().contains("public")) {
-            throw LivemirrorException.createUnsupported("a privilege of PUBLIC");
-        }
-        if (statement.target() == GrantTarget.SCHEMA && statement.isRevoke()) {
-            throw LivemirrorException.createUnsupported("revoking USAGE on a schema, which every role has,");
-        }
         return new CatalogChange(statement.isRevoke() ? "REVOKE" : "GRANT", (editor, _) -> {
-            Catalog catalog = editor.getCatalog();
-            List<Grant> grants = new ArrayList<>();
             for (QualifiedName objectName : statement.objectNames()) {
                 for (Privilege privilege : statement.privileges()) {
-                    grants.addAll(resolveGrants(catalog, objectName, privilege.columnNames()));
+                    applyPrivilege(editor, objectName, privilege);
                 }
-            }
-            for (String roleName : statement.roleNames()) {
-                editor.putRole(applyGrants(CatalogObjects.getRole(catalog, roleName), grants));
             }
         });
     }
 
+    CatalogChange compileDefaults(List<String> creatorNames) {
+        return new CatalogChange("ALTER DEFAULT PRIVILEGES", (editor, _) -> {
+            Catalog catalog = editor.getCatalog();
+            for (String creatorName : creatorNames.isEmpty() ? List.of(currentRole.name()) : creatorNames) {
+                int creatorId =
+                        AccessControl.getCreatorId(CatalogObjects.resolveRole(catalog, creatorName, currentRole));
+                if (statement.objectNames().isEmpty()) {
+                    applyDefaults(editor, creatorId, null);
+                }
+                for (QualifiedName schema : statement.objectNames()) {
+                    CatalogObjects.requireSchema(catalog, schema.name());
+                    applyDefaults(editor, creatorId, schema.name());
+                }
+            }
+        });
+    }
+
+    private void applyDefaults(CatalogEditor editor, int creatorId, @Nullable String schemaName) {
+        for (String roleName : statement.roleNames()) {
+            int granteeId =
+                    CatalogObjects.resolveGrantee(editor, roleName, currentRole).id();
+            statement.privileges().stream()
+                    .flatMap(privilege -> expandNames(privilege).stream())
+                    .map(name -> new AccessControl.DefaultPrivilege(
+                            creatorId, schemaName, granteeId, Grant.Privilege.valueOf(name)))
+                    .forEach(entry ->
+                            editor.updateAccess(access -> access.withDefaultPrivilege(entry, !statement.isRevoke())));
+        }
+    }
+
     private void requireValidPrivilege(Privilege privilege) {
-        String validName = switch (statement.target()) {
-            case TABLE, ALL_TABLES_IN_SCHEMA -> "select";
-            case SOURCE -> "ingest";
-            case SCHEMA -> "usage";
-        };
-        if (!privilege.name().equals(validName) && !privilege.name().equals("all")) {
-            throw new LivemirrorException(
-                    SqlState.INVALID_GRANT_OPERATION,
-                    "invalid privilege type %s: this kind of object has only %s"
-                            .formatted(privilege.name().toUpperCase(Locale.ROOT), validName.toUpperCase(Locale.ROOT)));
+        if (!validNames.contains(privilege.name()) && !privilege.name().equals("all")) {
+            throw createInvalidPrivilege(privilege, String.join(", ", validNames));
         }
         if (!privilege.columnNames().isEmpty() && statement.target() != GrantTarget.TABLE) {
             throw new LivemirrorException(
@@ -66,59 +91,130 @@ final class GrantStatement {
         }
     }
 
-    private List<Grant> resolveGrants(Catalog catalog, QualifiedName name, List<String> columnNames) {
-        return switch (statement.target()) {
-            case TABLE -> resolveRelationGrants(catalog, name, columnNames);
-            case SOURCE ->
-                List.of(new Grant(
-                        Grant.Privilege.INGEST,
-                        CatalogObjects.getSource(catalog, name.name()).id(),
-                        List.of()));
-            case SCHEMA -> {
-                CatalogObjects.requireSchema(catalog, name.name());
-                yield List.of();
-            }
-            case ALL_TABLES_IN_SCHEMA -> {
-                CatalogObjects.requireSchema(catalog, name.name());
-                yield DropStatements.listRelationIds(catalog, name.name()).stream()
-                        .map(id -> new Grant(Grant.Privilege.SELECT, id, List.of()))
-                        .toList();
-            }
-        };
+    private static LivemirrorException createInvalidPrivilege(Privilege privilege, String expectedNames) {
+        return new LivemirrorException(
+                SqlState.INVALID_GRANT_OPERATION,
+                "invalid privilege type %s: this kind of object has only %s"
+                        .formatted(privilege.name().toUpperCase(Locale.ROOT), expectedNames.toUpperCase(Locale.ROOT)));
     }
 
-    private List<Grant> resolveRelationGrants(Catalog catalog, QualifiedName name, List<String> columnNames) {
-        Relation relation = searchPath.findRelation(catalog, name.schemaName(), name.name());
-        if (relation == null) {
-            throw CatalogObjects.createMissing(SqlState.UNDEFINED_TABLE, "relation", name);
+    /** Returns the upper-case names that {@code privilege} stands for. */
+    private List<String> expandNames(Privilege privilege) {
+        return (privilege.name().equals("all") ? validNames : List.of(privilege.name()))
+                .stream()
+                        .map(name -> name.equals("temp") ? "TEMPORARY" : name.toUpperCase(Locale.ROOT))
+                        .toList();
+    }
+
+    private void applyPrivilege(CatalogEditor editor, QualifiedName name, Privilege privilege) {
+        Catalog catalog = editor.getCatalog();
+        switch (statement.target()) {
+            case TABLE -> applyGrants(editor, resolveRelationGrants(catalog, name, privilege));
+            case SOURCE ->
+                applyGrants(
+                        editor,
+                        List.of(new Grant(
+                                Grant.Privilege.INGEST,
+                                CatalogObjects.getSource(catalog, name.name()).id(),
+                                List.of())));
+            case ALL_TABLES_IN_SCHEMA -> {
+                CatalogObjects.requireSchema(catalog, name.name());
+                applyGrants(
+                        editor,
+                        DropStatements.listRelationIds(catalog, name.name()).stream()
+                                .flatMap(id -> listRelationGrants(catalog, id, privilege).stream())
+                                .toList());
+            }
+            case SCHEMA -> {
+                CatalogObjects.requireSchema(catalog, name.name());
+                // Below feature level 3, every role has USAGE and the catalog cannot record it.
+                if (catalog.features().hasLevel3()
+                        || statement.isRevoke()
+                        || !privilege.name().equals("usage")) {
+                    applyNamespacePrivilege(editor, name.name(), privilege);
+                }
+            }
+            case DATABASE -> {
+                if (!name.name().equals(Catalog.DEFAULT_NAME)) {
+                    throw CatalogObjects.createMissing(SqlState.INVALID_CATALOG_NAME, "database", name);
+                }
+                applyNamespacePrivilege(editor, null, privilege);
+            }
         }
+    }
+
+    private void applyNamespacePrivilege(CatalogEditor editor, @Nullable String schemaName, Privilege privilege) {
+        for (String roleName : statement.roleNames()) {
+            int granteeId =
+                    CatalogObjects.resolveGrantee(editor, roleName, currentRole).id();
+            for (String name : expandNames(privilege)) {
+                if (!name.equals("CONNECT")) {
+                    Namespace.Entry entry = new Namespace.Entry(granteeId, Namespace.Privilege.valueOf(name));
+                    editor.updateAccess(access -> access.withNamespace(
+                            schemaName, access.getNamespace(schemaName).withEntry(entry, !statement.isRevoke())));
+                } else if (statement.isRevoke() && granteeId == RoleDefinition.PUBLIC_ID) {
+                    throw LivemirrorException.createUnsupported(
+                            "revoking CONNECT from PUBLIC (use ALTER ROLE ... NOLOGIN)");
+                }
+            }
+        }
+    }
+
+    /** A mirrored table or a view has only SELECT. */
+    private List<Grant> listRelationGrants(Catalog catalog, int relationId, Privilege privilege) {
+        boolean isReadOnly =
+                catalog.tables().containsKey(relationId) || catalog.views().containsKey(relationId);
+        return expandNames(privilege).stream()
+                .map(Grant.Privilege::valueOf)
+                .filter(kind -> !isReadOnly || kind == Grant.Privilege.SELECT)
+                .map(kind -> new Grant(kind, relationId, List.of()))
+                .toList();
+    }
+
+    private List<Grant> resolveRelationGrants(Catalog catalog, QualifiedName name, Privilege privilege) {
+        Relation relation = CatalogObjects.getRelation(catalog, searchPath, name);
         if (relation instanceof Relation.VirtualTable) {
             throw LivemirrorException.createUnsupported("a privilege on system relation \"" + name + "\"");
         }
-        if (columnNames.isEmpty()) {
-            return List.of(new Grant(Grant.Privilege.SELECT, SearchPath.getRelationId(catalog, relation), List.of()));
+        List<Grant> grants = listRelationGrants(catalog, SearchPath.getRelationId(catalog, relation), privilege);
+        if (grants.isEmpty()) {
+            throw createInvalidPrivilege(privilege, "select");
+        }
+        if (privilege.columnNames().isEmpty()) {
+            return grants;
         }
         if (!(relation instanceof Relation.MirroredTable mirrored)) {
             throw LivemirrorException.createUnsupported("a column privilege on view \"" + name + "\"");
         }
+        if (grants.stream().anyMatch(grant -> grant.privilege() != Grant.Privilege.SELECT)) {
+            throw LivemirrorException.createUnsupported("a column privilege other than SELECT");
+        }
         TableSchema table = mirrored.schema();
-        return columnNames.stream()
+        return privilege.columnNames().stream()
                 .map(columnName -> table.columns().get(CatalogObjects.getColumnIndex(table, columnName)))
                 .map(column -> new Grant(Grant.Privilege.SELECT, table.id(), List.of(column.id())))
                 .toList();
     }
 
-    private RoleDefinition applyGrants(RoleDefinition role, List<Grant> changedGrants) {
-        List<Grant> grants = new ArrayList<>(role.grants());
-        for (Grant changed : changedGrants) {
+    private void applyGrants(CatalogEditor editor, List<Grant> changedGrants) {
+        for (String roleName : statement.roleNames()) {
+            RoleDefinition role = CatalogObjects.resolveGrantee(editor, roleName, currentRole);
+            Set<Grant> grants = new LinkedHashSet<>(role.grants());
             if (statement.isRevoke()) {
-                // As in PostgreSQL, revoking a table's privilege also revokes its column privileges.
-                grants.removeIf(grant -> grant.objectId() == changed.objectId()
-                        && (changed.columnIds().isEmpty() || grant.columnIds().equals(changed.columnIds())));
-            } else if (!grants.contains(changed)) {
-                grants.add(changed);
+                changedGrants.forEach(revoked -> grants.removeIf(grant -> isRevokedBy(grant, revoked)));
+            } else {
+                grants.addAll(changedGrants);
             }
+            editor.putRole(role.withGrants(List.copyOf(grants)));
         }
-        return role.withGrants(grants);
+    }
+
+    /** As in PostgreSQL, revoking a table's privilege also revokes its column privileges. */
+    private static boolean isRevokedBy(Grant grant, Grant revoked) {
+        Grant.Privilege privilege =
+                grant.privilege() == Grant.Privilege.PENDING_SELECT ? Grant.Privilege.SELECT : grant.privilege();
+        return grant.objectId() == revoked.objectId()
+                && privilege == revoked.privilege()
+                && (revoked.columnIds().isEmpty() || grant.columnIds().equals(revoked.columnIds()));
     }
 }

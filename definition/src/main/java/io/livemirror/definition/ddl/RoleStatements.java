@@ -1,7 +1,9 @@
 package io.livemirror.definition.ddl;
 
+import io.livemirror.cluster.catalog.AccessControl;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.RoleRights;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.ScramVerifier;
@@ -10,6 +12,7 @@ import io.livemirror.definition.setting.Settings;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRole;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRoleSetting;
 import io.livemirror.sql.ast.DefinitionStatement.CreateRole;
+import io.livemirror.sql.ast.DefinitionStatement.GrantMembership;
 import io.livemirror.sql.ast.DefinitionStatement.RoleOptions;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -25,7 +28,7 @@ public final class RoleStatements {
 
     private RoleStatements() {}
 
-    static CatalogChange compileCreate(CreateRole create) {
+    static CatalogChange compileCreate(CreateRole create, RoleDefinition currentRole) {
         String name = create.name();
         if (name.startsWith("pg_") || RESERVED_NAMES.contains(name)) {
             throw new LivemirrorException(SqlState.RESERVED_NAME, "role name \"" + name + "\" is reserved");
@@ -38,6 +41,28 @@ public final class RoleStatements {
             RoleDefinition role =
                     new RoleDefinition(editor.allocateId(), name, false, false, null, Map.of(), List.of());
             editor.putRole(applyOptions(role, create.options(), verifier));
+            compileMembership(new GrantMembership(false, create.groupNames(), List.of(name)), currentRole)
+                    .edit()
+                    .apply(editor, notices);
+        });
+    }
+
+    static CatalogChange compileMembership(GrantMembership grant, RoleDefinition currentRole) {
+        return new CatalogChange(grant.isRevoke() ? "REVOKE ROLE" : "GRANT ROLE", (editor, _) -> {
+            for (String groupName : grant.groupNames()) {
+                for (String memberName : grant.memberNames()) {
+                    Catalog catalog = editor.getCatalog();
+                    RoleDefinition group = CatalogObjects.resolveRole(catalog, groupName, currentRole);
+                    RoleDefinition member = CatalogObjects.resolveRole(catalog, memberName, currentRole);
+                    if (!grant.isRevoke() && new RoleRights(catalog, group).isMemberOf(member.id())) {
+                        throw new LivemirrorException(
+                                SqlState.INVALID_GRANT_OPERATION,
+                                "role \"%s\" is a member of role \"%s\"".formatted(group.name(), member.name()));
+                    }
+                    editor.updateAccess(access -> access.withMembership(
+                            new AccessControl.Membership(group.id(), member.id()), !grant.isRevoke()));
+                }
+            }
         });
     }
 

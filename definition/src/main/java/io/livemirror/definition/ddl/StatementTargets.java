@@ -1,6 +1,7 @@
 package io.livemirror.definition.ddl;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
@@ -11,6 +12,8 @@ import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.DefinitionStatement.ActivateSource;
 import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
 import io.livemirror.sql.ast.DefinitionStatement.AlterColumnType;
+import io.livemirror.sql.ast.DefinitionStatement.AlterDefaultPrivileges;
+import io.livemirror.sql.ast.DefinitionStatement.AlterOwner;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRole;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRoleSetting;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
@@ -24,6 +27,9 @@ import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
 import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
 import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
 import io.livemirror.sql.ast.DefinitionStatement.Grant;
+import io.livemirror.sql.ast.DefinitionStatement.GrantMembership;
+import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
+import io.livemirror.sql.ast.DefinitionStatement.ReassignOwned;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
@@ -97,7 +103,25 @@ public final class StatementTargets {
 
     Set<Target> resolveTargets(DefinitionStatement statement) {
         switch (statement) {
-            case CreateTable _, CreateSchema _, CreateSource _, CreateRole _ -> {}
+            case CreateTable _, CreateSource _ -> {}
+            case CreateSchema create -> Stream.ofNullable(create.ownerName()).forEach(this::addRole);
+            case CreateRole create -> create.groupNames().forEach(this::addRole);
+            case GrantMembership grant ->
+                Stream.concat(grant.groupNames().stream(), grant.memberNames().stream())
+                        .forEach(this::addRole);
+            case AlterDefaultPrivileges alter ->
+                Stream.concat(alter.creatorNames().stream(), alter.grant().roleNames().stream())
+                        .forEach(this::addRole);
+            case ReassignOwned reassignment -> {
+                reassignment.roleNames().forEach(this::addRole);
+                addRole(reassignment.ownerName());
+            }
+            case AlterOwner alter -> {
+                addRole(alter.ownerName());
+                if (alter.kind() != ObjectKind.SCHEMA) {
+                    addRelation(alter.name(), List.of());
+                }
+            }
             case AlterTable alter -> alter.actions().forEach(action -> addActionTargets(alter.name(), action));
             case CreateView create -> addViewTargets(create);
             case Drop _ -> addDroppedObjects();
@@ -182,7 +206,7 @@ public final class StatementTargets {
                 case SOURCE -> addSource(name.name());
                 case ALL_TABLES_IN_SCHEMA ->
                     DropStatements.listRelationIds(before, name.name()).forEach(this::addRelation);
-                case SCHEMA -> {}
+                case SCHEMA, DATABASE -> {}
             }
         }
     }
@@ -225,7 +249,11 @@ public final class StatementTargets {
     }
 
     private void addRole(String name) {
-        addObject("role", name, CatalogObjects.getRole(before, name).id());
+        // PUBLIC and CURRENT_USER cannot change their meaning.
+        RoleDefinition role = before.findRole(name);
+        if (role != null) {
+            addObject("role", name, role.id());
+        }
     }
 
     private void addObject(String kind, String name, int id) {

@@ -161,7 +161,7 @@ final class TableStatements {
         }
     }
 
-    private static void requireLevel3(Catalog catalog, String actionName) {
+    static void requireLevel3(Catalog catalog, String actionName) {
         if (!catalog.features().hasLevel3()) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -36,7 +36,8 @@ final class ViewStatements {
 
     private ViewStatements() {}
 
-    static CatalogChange compileCreate(CreateView create, SearchPath searchPath, EvaluationContext context) {
+    static CatalogChange compileCreate(
+            CreateView create, SearchPath searchPath, EvaluationContext context, int creatorId) {
         ViewBinding binding =
                 new ViewBinding(context.getTimeZone().getId(), context.getTransactionTimestampMicros(), List.of());
         return new CatalogChange("CREATE VIEW", (editor, notices) -> {
@@ -61,6 +62,9 @@ final class ViewStatements {
                     catalog.features().hasLevel2() ? binding.withReferences(body.references()) : null);
             view = KnownEnums.recordDefinitions(catalog, view);
             editor.putView(view);
+            if (replaced == null) {
+                editor.initializeRights(view.id(), schemaName, creatorId, false);
+            }
             checkTotalLength(editor.getCatalog());
             if (replaced != null) {
                 requireCompatibleReplacement(catalog, editor.getCatalog(), replaced, view);

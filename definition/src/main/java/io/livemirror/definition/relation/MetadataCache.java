@@ -40,12 +40,13 @@ public final class MetadataCache {
         return entry.metadata;
     }
 
-    private static long getOid(int objectId) {
+    static long getOid(int objectId) {
         return DatabaseMetadata.DATABASE_OID + (long) objectId * RelationMetadata.OID_COUNT;
     }
 
     private static DatabaseMetadata describeCatalog(Catalog catalog) {
         List<RelationMetadata> relations = new ArrayList<>();
+        AccessLists access = new AccessLists(catalog);
         PgCatalog.RELATIONS.values().forEach(relation -> relations.add(relation.getMetadata()));
         SystemTables.RELATIONS.values().forEach(relation -> relations.add(relation.getMetadata()));
         List<SourceDefinition> activeSources = catalog.sources().values().stream()
@@ -54,29 +55,39 @@ public final class MetadataCache {
         catalog.tables().values().stream()
                 .filter(table ->
                         !catalog.bindings().getOrigin(table.schema().id()).isHiddenFrom(activeSources))
-                .forEach(table -> relations.add(describeTable(HiddenColumns.removeFrom(table.schema()))));
-        catalog.views().values().forEach(view -> relations.add(describeView(catalog, view)));
+                .forEach(table -> relations.add(describeTable(HiddenColumns.removeFrom(table.schema()), access)));
+        catalog.views().values().forEach(view -> relations.add(describeView(catalog, view, access)));
         return new DatabaseMetadata(
                 Catalog.DEFAULT_NAME,
                 Stream.concat(SearchPath.BUILT_IN_SCHEMA_NAMES.stream(), catalog.schemaNames().stream())
                         .toList(),
                 relations,
                 catalog.roles().values().stream()
-                        .map(MetadataCache::describeRole)
-                        .toList());
+                        .filter(role -> role.id() != RoleDefinition.PUBLIC_ID)
+                        .map(role -> describeRole(catalog, role))
+                        .toList(),
+                access.describeSchemas());
     }
 
-    private static RelationMetadata describeTable(TableSchema table) {
+    private static RelationMetadata describeTable(TableSchema table, AccessLists access) {
         List<Attribute> attributes = table.columns().stream()
                 .map(column -> new Attribute(column.name(), column.type(), column.nullable(), column.defaultText()))
                 .toList();
         List<Integer> keyNumbers = Arrays.stream(table.findKeyColumnIndexes())
                 .mapToObj(index -> index + 1)
                 .toList();
-        return new RelationMetadata(getOid(table.id()), table.schemaName(), table.name(), attributes, keyNumbers, null);
+        return new RelationMetadata(
+                getOid(table.id()),
+                table.schemaName(),
+                table.name(),
+                attributes,
+                keyNumbers,
+                null,
+                List.of(),
+                access.describeRelation(table.id()));
     }
 
-    private static RelationMetadata describeView(Catalog catalog, ViewDefinition view) {
+    private static RelationMetadata describeView(Catalog catalog, ViewDefinition view, AccessLists access) {
         List<Attribute> attributes;
         try {
             attributes = CatalogLookup.bindViewColumns(catalog, view).stream()
@@ -92,15 +103,30 @@ public final class MetadataCache {
             attributes = List.of();
         }
         return new RelationMetadata(
-                getOid(view.id()), view.schemaName(), view.name(), attributes, List.of(), view.queryText());
+                getOid(view.id()),
+                view.schemaName(),
+                view.name(),
+                attributes,
+                List.of(),
+                view.queryText(),
+                view.referencedRelationIds().stream().map(MetadataCache::getOid).toList(),
+                access.describeRelation(view.id()));
     }
 
-    private static DatabaseMetadata.Role describeRole(RoleDefinition role) {
+    private static DatabaseMetadata.Role describeRole(Catalog catalog, RoleDefinition role) {
         List<String> settings = role.settings().entrySet().stream()
                 .map(entry -> entry.getKey() + "=" + entry.getValue())
                 .sorted()
                 .toList();
         return new DatabaseMetadata.Role(
-                getOid(role.id()), role.name(), role.administrator(), role.canLogin(), settings);
+                getOid(role.id()),
+                role.name(),
+                role.administrator(),
+                role.canLogin(),
+                settings,
+                catalog.getAccess().memberships().stream()
+                        .filter(entry -> entry.memberId() == role.id())
+                        .map(entry -> getOid(entry.groupId()))
+                        .toList());
     }
 }

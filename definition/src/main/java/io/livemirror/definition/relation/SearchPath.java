@@ -2,6 +2,8 @@ package io.livemirror.definition.relation;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.cluster.catalog.Namespace;
+import io.livemirror.cluster.catalog.RoleRights;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.sql.pgcatalog.PgCatalog;
@@ -27,6 +29,12 @@ public record SearchPath(List<String> schemaNames) {
             schemaNames.add(name.equals("$user") ? roleName : name);
         }
         return new SearchPath(schemaNames);
+    }
+
+    public SearchPath retainUsableSchemas(RoleRights rights) {
+        return new SearchPath(schemaNames.stream()
+                .filter(name -> rights.hasNamespacePrivilege(name, Namespace.Privilege.USAGE))
+                .toList());
     }
 
     public List<String> listExistingSchemas(Catalog catalog) {

@@ -2,6 +2,7 @@ package io.livemirror.definition.security;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.RoleRights;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 
@@ -10,19 +11,22 @@ import io.livemirror.core.error.SqlState;
  * this and calls {@link #reloadRoles} before it uses a right again.
  *
  * @param sessionRole the role that logged in
- * @param currentRole the role whose rights apply, which can be another only while {@code sessionRole} is a superuser
+ * @param currentRole the role whose rights apply, which can be another only while {@code sessionRole} is a superuser or a member of it
  */
 public record Authorization(RoleDefinition sessionRole, RoleDefinition currentRole) {
-    public Authorization {
-        if (currentRole.id() != sessionRole.id() && !sessionRole.administrator()) {
+    /** Fails unless {@code catalog} lets {@code sessionRole} act as {@code currentRole}. */
+    public static Authorization authorizeRole(Catalog catalog, RoleDefinition sessionRole, RoleDefinition currentRole) {
+        if (currentRole.id() != sessionRole.id()
+                && !new RoleRights(catalog, sessionRole).hasRightsOf(currentRole.id())) {
             throw new LivemirrorException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + currentRole.name() + "\"");
         }
+        return new Authorization(sessionRole, currentRole);
     }
 
     /** Returns both roles as {@code catalog} defines them. Fails if one was dropped, or SET ROLE is no longer permitted. */
     public Authorization reloadRoles(Catalog catalog) {
-        return new Authorization(reloadRole(catalog, sessionRole), reloadRole(catalog, currentRole));
+        return authorizeRole(catalog, reloadRole(catalog, sessionRole), reloadRole(catalog, currentRole));
     }
 
     public boolean hasDroppedRole(Catalog catalog) {

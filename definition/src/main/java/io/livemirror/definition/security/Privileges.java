@@ -1,9 +1,11 @@
 package io.livemirror.definition.security;
 
+import io.livemirror.cluster.catalog.AccessControl;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.Grant;
+import io.livemirror.cluster.catalog.Namespace;
 import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.RoleRights;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -12,111 +14,123 @@ import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Decides what a role may read. Only superusers create views, so a grant on a view covers what the view reads. */
+/** Decides whether a role may run a query. What a view reads is checked against the view's owner. */
 public final class Privileges {
-    private Privileges() {}
+    /** A read, with the id and the owner of its enclosing view when it was planned. {@code viewId} is 0 outside a view. */
+    private record Requirement(RelationRead read, int relationId, int viewId, int viewOwnerId) {}
 
-    public static void requireSelect(RoleDefinition role, Catalog catalog, List<RelationRead> reads) {
-        if (role.administrator()) {
-            return;
-        }
+    private final List<Requirement> requirements = new ArrayList<>();
+    private final int firstUncommittedId;
+    private final boolean isPlannedBySuperuser;
+
+    /** Describes {@code reads}, which were planned in {@code planned}. It retains no catalog. */
+    private Privileges(RoleDefinition reader, Catalog planned, int firstUncommittedId, List<RelationRead> reads) {
+        this.firstUncommittedId = firstUncommittedId;
+        isPlannedBySuperuser = reader.administrator();
         for (RelationRead read : reads) {
-            if (read.isThroughView()) {
-                continue;
-            }
-            switch (read.relation()) {
-                case Relation.MirroredTable table -> requireColumns(role, table.schema(), read, _ -> true);
-                case Relation.View view -> {
-                    if (!canSelectRelation(role, SearchPath.getRelationId(catalog, view))) {
-                        throw createDenial("view " + view.name());
-                    }
-                }
-                case Relation.VirtualTable _ -> {}
-            }
+            Relation.View view = read.enclosingView();
+            int viewId = view == null ? 0 : SearchPath.getRelationId(planned, view);
+            requirements.add(new Requirement(
+                    read,
+                    SearchPath.getRelationId(planned, read.relation()),
+                    viewId,
+                    planned.getAccess().getOwnerId(viewId)));
         }
     }
 
     /**
-     * Returns the check for continuing a result that was planned in {@code catalog}, which it does not retain. Dropping a
-     * relation or a column removes its grants, but revokes nothing. System tables have shown a superuser what others cannot see.
+     * Fails unless {@code reader} may start a query, and returns the check for continuing its result.
+     *
+     * @param planned {@code committed} with the transaction's DDL, which has the rights on the objects that only it has
+     * @param newest has the rights on all other objects
      */
-    public static Consumer<RoleDefinition> createRecheck(
-            RoleDefinition reader, Catalog catalog, List<RelationRead> reads, Supplier<Catalog> newestCatalog) {
-        List<BiConsumer<RoleDefinition, Catalog>> checks = new ArrayList<>();
-        for (RelationRead read : reads) {
-            if (!read.isThroughView() && read.relation() instanceof Relation.View view) {
-                int viewId = SearchPath.getRelationId(catalog, view);
-                checks.add((role, newest) -> {
-                    if (newest.views().containsKey(viewId) && !canSelectRelation(role, viewId)) {
-                        throw createDenial("view " + view.name());
-                    }
-                });
-            } else if (!read.isThroughView() && read.relation() instanceof Relation.MirroredTable table) {
-                checks.add((role, newest) -> {
-                    TableDefinition current = newest.tables().get(table.schema().id());
-                    if (current != null) {
-                        requireColumns(
-                                role,
-                                table.schema(),
-                                read,
-                                id -> current.schema().findColumnIndex(id) >= 0);
-                    }
-                });
-            } else if (reader.administrator() && read.relation() instanceof Relation.VirtualTable table) {
-                checks.add((role, _) -> {
-                    if (!role.administrator()) {
-                        throw createDenial("a superuser's rows of table " + table.name());
-                    }
-                });
+    public static Privileges requireSelect(
+            RoleDefinition reader, List<RelationRead> reads, Catalog planned, Catalog committed, Catalog newest) {
+        Privileges privileges = new Privileges(reader, planned, committed.nextId(), reads);
+        for (Requirement requirement : privileges.requirements) {
+            privileges.checkRequirement(
+                    requirement, reader, requirement.relationId < committed.nextId() ? newest : planned, _ -> true);
+        }
+        return privileges;
+    }
+
+    /** Dropping a relation or a column removes its grants, but revokes nothing. System tables have shown a superuser what others cannot see. */
+    public void recheckRights(RoleDefinition reader, Catalog newest) {
+        for (Requirement requirement : requirements) {
+            if (requirement.read.relation() instanceof Relation.VirtualTable table) {
+                if (isPlannedBySuperuser && !reader.administrator()) {
+                    throw createDenial("a superuser's rows of table " + table.name());
+                }
+            } else if (requirement.relationId < firstUncommittedId) {
+                TableSchema table = newest.findTableSchema(requirement.relationId);
+                if (table != null || newest.views().containsKey(requirement.relationId)) {
+                    checkRequirement(
+                            requirement, reader, newest, id -> table != null && table.findColumnIndex(id) >= 0);
+                }
             }
         }
-        return role -> checks.forEach(check -> check.accept(role, newestCatalog.get()));
     }
 
-    public static boolean canSelectRelation(RoleDefinition role, int relationId) {
-        return hasGrant(role, relationId, List::isEmpty);
+    /** Checks a privilege on a schema, or on the database if {@code schemaName} is null. */
+    public static void requireNamespacePrivilege(
+            RoleRights rights, @Nullable String schemaName, Namespace.Privilege privilege) {
+        if (!rights.hasNamespacePrivilege(schemaName, privilege)) {
+            throw createDenial(schemaName == null ? "database " + Catalog.DEFAULT_NAME : "schema " + schemaName);
+        }
     }
 
-    public static boolean canSelectAnyColumn(RoleDefinition role, int relationId) {
-        return hasGrant(role, relationId, _ -> true);
+    public static LivemirrorException createDenial(String object) {
+        return new LivemirrorException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for " + object);
     }
 
-    public static boolean canSelectColumn(RoleDefinition role, int relationId, int columnId) {
-        return hasGrant(role, relationId, columnIds -> columnIds.isEmpty() || columnIds.contains(columnId));
+    private void checkRequirement(
+            Requirement requirement, RoleDefinition reader, Catalog catalog, IntPredicate columnExists) {
+        RelationRead read = requirement.read;
+        RoleRights rights;
+        if (read.isThroughView()) {
+            int ownerId =
+                    requirement.viewId < firstUncommittedId && catalog.views().containsKey(requirement.viewId)
+                            ? catalog.getAccess().getOwnerId(requirement.viewId)
+                            : requirement.viewOwnerId;
+            if (ownerId == AccessControl.SUPERUSERS_ID) {
+                return;
+            }
+            rights = new RoleRights(catalog, catalog.roles().getOrDefault(ownerId, RoleDefinition.EMPTY_PUBLIC));
+        } else {
+            rights = new RoleRights(catalog, reader);
+            requireNamespacePrivilege(rights, read.relation().schemaName(), Namespace.Privilege.USAGE);
+        }
+        switch (read.relation()) {
+            case Relation.MirroredTable table -> requireColumns(rights, table.schema(), read, columnExists);
+            case Relation.View view -> {
+                if (!rights.hasPrivilege(requirement.relationId, Grant.Privilege.SELECT)) {
+                    throw createDenial("view " + view.name());
+                }
+            }
+            case Relation.VirtualTable _ -> {}
+        }
     }
 
     private static void requireColumns(
-            RoleDefinition role, TableSchema table, RelationRead read, IntPredicate columnExists) {
-        if (!canSelectAnyColumn(role, table.id())) {
+            RoleRights rights, TableSchema table, RelationRead read, IntPredicate columnExists) {
+        if (rights.hasPrivilege(table.id(), Grant.Privilege.SELECT)) {
+            return;
+        }
+        if (!rights.canSelectAnyColumn(table.id())) {
             throw createDenial("table " + table.name());
         }
         for (String columnName : read.columnNames()) {
-            // The only name without an index is _source, which any grant on the table covers.
+            // Only a hidden column such as _source has no index, and any grant on the table covers it.
             int columnIndex = table.findColumnIndex(columnName);
-            if (columnIndex >= 0
-                    && columnExists.test(table.columns().get(columnIndex).id())
-                    && !canSelectColumn(
-                            role, table.id(), table.columns().get(columnIndex).id())) {
-                throw createDenial("column " + columnName + " of table " + table.name());
+            if (columnIndex >= 0) {
+                int columnId = table.columns().get(columnIndex).id();
+                if (columnExists.test(columnId) && !rights.canSelectColumn(table.id(), columnId)) {
+                    throw createDenial("column " + columnName + " of table " + table.name());
+                }
             }
         }
-    }
-
-    private static boolean hasGrant(RoleDefinition role, int relationId, Predicate<List<Integer>> coversColumns) {
-        return role.administrator()
-                || role.grants().stream()
-                        .anyMatch(grant -> grant.privilege() == Grant.Privilege.SELECT
-                                && grant.objectId() == relationId
-                                && coversColumns.test(grant.columnIds()));
-    }
-
-    private static LivemirrorException createDenial(String object) {
-        return new LivemirrorException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for " + object);
     }
 }

@@ -261,8 +261,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
         return source;
     }
 
-    private static void checkAuthorized(RoleDefinition role, SourceDefinition source) {
-        if (!role.canIngest(source.id())) {
+    private void checkAuthorized(RoleDefinition role, SourceDefinition source) {
+        if (!role.canIngest(catalogs.getCatalog(), source.id())) {
             throw new LivemirrorException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "role \"%s\" may not ingest into source \"%s\"".formatted(role.name(), source.name()));
@@ -293,7 +293,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             return source != null || envelope.sourceId() >= catalog.nextId();
         }
         try {
-            if (role == null || !role.canLogin() || !role.canIngest(source.id())) {
+            if (role == null || !role.canLogin() || !role.canIngest(catalog, source.id())) {
                 throw new LivemirrorException(
                         SqlState.INSUFFICIENT_PRIVILEGE, "the right to ingest into this source was revoked");
             }

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the cluster's catalog. */
 public sealed interface DefinitionStatement extends Statement {
+    /** Stands for the current role where a statement names a role. No role can have this name. */
+    String CURRENT_USER = "current_user";
+
     enum ObjectKind {
         TABLE,
         VIEW,
@@ -103,7 +106,21 @@ public sealed interface DefinitionStatement extends Statement {
     record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, Select select, String queryText)
             implements DefinitionStatement {}
 
-    record CreateSchema(String name, boolean ifNotExists) implements DefinitionStatement {}
+    /** {@code ownerName} is the role of AUTHORIZATION. */
+    record CreateSchema(
+            String name, boolean ifNotExists, @Nullable String ownerName) implements DefinitionStatement {}
+
+    /** ALTER ... OWNER TO. */
+    record AlterOwner(ObjectKind kind, QualifiedName name, String ownerName) implements DefinitionStatement {}
+
+    record ReassignOwned(List<String> roleNames, String ownerName) implements DefinitionStatement {}
+
+    /** GRANT of roles, or REVOKE if {@code isRevoke}. */
+    record GrantMembership(boolean isRevoke, List<String> groupNames, List<String> memberNames)
+            implements DefinitionStatement {}
+
+    /** Without {@code creatorNames} it applies to the current role. The objects of {@code grant} are the schemas, or none for all. */
+    record AlterDefaultPrivileges(List<String> creatorNames, Grant grant) implements DefinitionStatement {}
 
     /**
      * Role attributes. A null component was not specified.
@@ -116,7 +133,7 @@ public sealed interface DefinitionStatement extends Statement {
             @Nullable String password) {}
 
     /** CREATE ROLE, or CREATE USER, for which {@code login} defaults to true. */
-    record CreateRole(String name, RoleOptions options) implements DefinitionStatement {}
+    record CreateRole(String name, RoleOptions options, List<String> groupNames) implements DefinitionStatement {}
 
     record AlterRole(String name, RoleOptions options) implements DefinitionStatement {}
 
@@ -139,6 +156,7 @@ public sealed interface DefinitionStatement extends Statement {
         TABLE,
         SOURCE,
         SCHEMA,
+        DATABASE,
         ALL_TABLES_IN_SCHEMA
     }
 

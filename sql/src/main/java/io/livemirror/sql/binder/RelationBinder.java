@@ -50,8 +50,10 @@ final class RelationBinder {
             throw new LivemirrorException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
         }
         Set<String> readColumnNames = new LinkedHashSet<>();
-        context.reads.add(
-                new RelationRead(relation, Collections.unmodifiableSet(readColumnNames), !context.openViews.isEmpty()));
+        context.reads.add(new RelationRead(
+                relation,
+                Collections.unmodifiableSet(readColumnNames),
+                context.openViews.isEmpty() ? null : context.openViews.getLast().getView()));
         ViewExpansion enclosingView = context.openViews.peekLast();
         ViewBinding.Reference reference = enclosingView == null || relation instanceof Relation.VirtualTable
                 ? null

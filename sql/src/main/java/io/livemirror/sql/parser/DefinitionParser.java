@@ -2,6 +2,7 @@ package io.livemirror.sql.parser;
 
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.DefinitionStatement.ActivateSource;
+import io.livemirror.sql.ast.DefinitionStatement.AlterOwner;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRole;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRoleSetting;
 import io.livemirror.sql.ast.DefinitionStatement.CreateRole;
@@ -10,10 +11,7 @@ import io.livemirror.sql.ast.DefinitionStatement.CreateSource;
 import io.livemirror.sql.ast.DefinitionStatement.CreateView;
 import io.livemirror.sql.ast.DefinitionStatement.Drop;
 import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
-import io.livemirror.sql.ast.DefinitionStatement.Grant;
-import io.livemirror.sql.ast.DefinitionStatement.GrantTarget;
 import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
-import io.livemirror.sql.ast.DefinitionStatement.Privilege;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
@@ -24,6 +22,7 @@ import io.livemirror.sql.ast.DefinitionStatement.SourceDatabase;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.SessionStatement;
 import io.livemirror.sql.ast.Statement;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +33,12 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionParser {
     private final TokenStream tokens;
     private final TableDefinitionParser tables;
+    private final PrivilegeParser privileges;
     private final Supplier<Statement.Select> selectParser;
 
     DefinitionParser(TokenStream tokens, ExpressionParser expressions, Supplier<Statement.Select> selectParser) {
         this.tokens = tokens;
+        this.privileges = new PrivilegeParser(tokens);
         this.tables = new TableDefinitionParser(tokens, expressions);
         this.selectParser = selectParser;
     }
@@ -52,7 +53,9 @@ final class DefinitionParser {
         } else if (tokens.accept("drop")) {
             return parseDrop();
         } else if (tokens.isAt("grant") || tokens.isAt("revoke")) {
-            return parseGrant(tokens.readToken().is("revoke"));
+            return privileges.parseGrant(tokens.readToken().is("revoke"));
+        } else if (tokens.accept("reassign", "owned", "by")) {
+            return privileges.parseReassignment();
         }
         return null;
     }
@@ -69,10 +72,16 @@ final class DefinitionParser {
             return parseCreateSource();
         } else if (tokens.accept("schema")) {
             boolean ifNotExists = tokens.accept("if", "not", "exists");
-            return new CreateSchema(tokens.readIdentifier(), ifNotExists);
-        } else if (tokens.isAt("role") || tokens.isAt("user")) {
+            boolean isNamedAfterOwner = tokens.accept("authorization");
+            String name = tokens.readIdentifier();
+            return new CreateSchema(
+                    name,
+                    ifNotExists,
+                    isNamedAfterOwner ? name : tokens.accept("authorization") ? privileges.readRoleName() : null);
+        } else if (tokens.isAt("role") || tokens.isAt("user") || tokens.isAt("group")) {
             Boolean defaultLogin = tokens.readToken().is("user") ? true : null;
-            return new CreateRole(tokens.readIdentifier(), parseRoleOptions(defaultLogin));
+            List<String> groupNames = new ArrayList<>();
+            return new CreateRole(tokens.readIdentifier(), parseRoleOptions(defaultLogin, groupNames), groupNames);
         }
         throw tokens.createUnsupportedClause("CREATE");
     }
@@ -118,8 +127,26 @@ final class DefinitionParser {
         return options;
     }
 
+    private @Nullable AlterOwner tryParseOwnerChange() {
+        int savedIndex = tokens.getIndex();
+        ObjectKind kind = tokens.acceptEnum(ObjectKind.class);
+        if (kind != null && kind != ObjectKind.ROLE && kind != ObjectKind.SOURCE && tokens.isAtIdentifier()) {
+            QualifiedName name = tokens.readQualifiedName();
+            if (tokens.accept("owner", "to")) {
+                return new AlterOwner(kind, name, privileges.readRoleName());
+            }
+        }
+        tokens.resetIndex(savedIndex);
+        return null;
+    }
+
     private DefinitionStatement parseAlter() {
-        if (tokens.accept("table")) {
+        AlterOwner ownerChange = tryParseOwnerChange();
+        if (ownerChange != null) {
+            return ownerChange;
+        } else if (tokens.accept("default", "privileges")) {
+            return privileges.parseDefaultPrivileges();
+        } else if (tokens.accept("table")) {
             return tables.parseAlterTable();
         } else if (tokens.accept("source")) {
             return parseAlterSource(tokens.readIdentifier());
@@ -155,10 +182,11 @@ final class DefinitionParser {
             return new AlterRoleSetting(
                     name, tokens.accept("all") ? null : SessionStatementParser.readSettingName(tokens), null);
         }
-        return new AlterRole(name, parseRoleOptions(null));
+        return new AlterRole(name, parseRoleOptions(null, null));
     }
 
-    private RoleOptions parseRoleOptions(@Nullable Boolean defaultLogin) {
+    /** Adds the roles of IN ROLE to {@code groupNames}, which is null where that clause is invalid. */
+    private RoleOptions parseRoleOptions(@Nullable Boolean defaultLogin, @Nullable List<String> groupNames) {
         Boolean login = defaultLogin;
         Boolean superuser = null;
         String password = null;
@@ -170,6 +198,8 @@ final class DefinitionParser {
                 superuser = tokens.readToken().is("superuser");
             } else if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
                 password = tokens.accept("null") ? "" : tokens.readString();
+            } else if (groupNames != null && (tokens.accept("in", "role") || tokens.accept("in", "group"))) {
+                groupNames.addAll(tokens.readList(privileges::readRoleName));
             } else if (!tokens.acceptAny("nocreatedb", "nocreaterole", "noreplication", "nobypassrls", "inherit")) {
                 throw tokens.createUnsupportedClause("the role option");
             }
@@ -178,49 +208,12 @@ final class DefinitionParser {
     }
 
     private DefinitionStatement parseDrop() {
-        ObjectKind kind = tokens.accept("user") ? ObjectKind.ROLE : tokens.acceptEnum(ObjectKind.class);
+        ObjectKind kind = tokens.acceptAny("user", "group") ? ObjectKind.ROLE : tokens.acceptEnum(ObjectKind.class);
         if (kind == null) {
             throw tokens.createUnsupportedClause("DROP");
         }
         boolean ifExists = tokens.accept("if", "exists");
-        List<QualifiedName> names = readObjectNames(kind == ObjectKind.TABLE || kind == ObjectKind.VIEW);
+        List<QualifiedName> names = privileges.readObjectNames(kind == ObjectKind.TABLE || kind == ObjectKind.VIEW);
         return new Drop(kind, names, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
-    }
-
-    private List<QualifiedName> readObjectNames(boolean allowsSchema) {
-        return tokens.readList(() -> {
-            int position = tokens.getPosition();
-            return allowsSchema
-                    ? tokens.readQualifiedName()
-                    : new QualifiedName(null, tokens.readIdentifier(), position);
-        });
-    }
-
-    private DefinitionStatement parseGrant(boolean isRevoke) {
-        List<Privilege> privileges = tokens.readList(() -> {
-            String name = tokens.accept("all", "privileges") ? "all" : tokens.readLabel();
-            return new Privilege(name, tokens.readOptionalColumnNames());
-        });
-        if (tokens.isAt("to") || tokens.isAt("from")) {
-            throw tokens.createUnsupported("role membership");
-        }
-        tokens.expect("on");
-        boolean isTableName = tokens.peekToken(1).is("to")
-                || tokens.peekToken(1).is("from")
-                || tokens.peekToken(1).kind() == Token.Kind.PUNCTUATION;
-        GrantTarget target = isTableName ? GrantTarget.TABLE : tokens.acceptEnum(GrantTarget.class);
-        if (target == null) {
-            throw tokens.createUnsupportedClause("a privilege on");
-        }
-        List<QualifiedName> objectNames = readObjectNames(target == GrantTarget.TABLE);
-        tokens.expect(isRevoke ? "from" : "to");
-        List<String> roleNames = tokens.readList(tokens::readIdentifier);
-        if (tokens.isAt("with")) {
-            throw tokens.createUnsupported("WITH GRANT OPTION");
-        }
-        if (isRevoke) {
-            tokens.acceptAny("cascade", "restrict");
-        }
-        return new Grant(isRevoke, privileges, target, objectNames, roleNames);
     }
 }

@@ -28,7 +28,7 @@ public final class SqlParser {
     private static final Pattern STALENESS_HINT =
             Pattern.compile("\\bmax_staleness\\b\\s*(?:\\(([^()]*)\\))?", Pattern.CASE_INSENSITIVE);
     private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
-            analyse analyze call checkpoint cluster comment do import listen load lock notify reassign refresh
+            analyse analyze call checkpoint cluster comment do import listen load lock notify refresh
             reindex security vacuum""");
 
     private final TokenStream tokens;

@@ -127,9 +127,17 @@ public final class CatalogFunctions implements FunctionProvider {
                 (session, relation, arguments) ->
                         new ObjectNames(session).isVisible(relation, readOid(arguments.getFirst())),
                 "pg_table_is_visible(oid) bool");
-        // Types, functions, operators and collations are all in pg_catalog.
-        for (String kind :
-                List.of("type", "function", "operator", "opclass", "collation", "conversion", "statistics_obj")) {
+        addFunction(
+                registry,
+                (session, arguments) -> {
+                    DataType type = session.getMetadata().findType(readOid(arguments.getFirst()), -1);
+                    return type == null
+                            ? null
+                            : new ObjectNames(session).listEffectiveSchemas().contains(TypeRows.getSchemaName(type));
+                },
+                "pg_type_is_visible(oid) bool");
+        // Functions, operators and collations are all in pg_catalog.
+        for (String kind : List.of("function", "operator", "opclass", "collation", "conversion", "statistics_obj")) {
             addFunction(registry, (_, _) -> true, "pg_" + kind + "_is_visible(oid) bool");
         }
         registry.addSessionFunction(

@@ -28,6 +28,14 @@ public interface CatalogSession {
     /** Returns whether a role may read every column of a relation, or the one named {@code columnName}. */
     boolean canSelect(String roleName, RelationMetadata relation, @Nullable String columnName);
 
+    /** {@code privilege} is in upper case. One that the relation cannot have is false. */
+    boolean hasTablePrivilege(String roleName, RelationMetadata relation, String privilege);
+
+    /** Like {@link #hasTablePrivilege}, for a schema, or for the database if {@code schemaName} is null. */
+    boolean hasNamespacePrivilege(String roleName, @Nullable String schemaName, String privilege);
+
+    boolean hasRightsOf(String roleName, long groupOid);
+
     /** Returns the recent number of live rows of a mirrored table, or 0 for another relation. */
     long estimateRowCount(RelationMetadata relation);
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,13 @@ public final class DatabaseMetadata {
     private static final long FIRST_HASHED_OID = 1L << 30;
 
     /** A role. {@code settings} are {@code name=value} items. */
-    public record Role(long oid, String name, boolean isSuperuser, boolean canLogin, List<String> settings) {}
+    public record Role(
+            long oid,
+            String name,
+            boolean isSuperuser,
+            boolean canLogin,
+            List<String> settings,
+            List<Long> groupOids) {}
 
     private final String databaseName;
     private final Map<String, Long> schemaOids = new LinkedHashMap<>();
@@ -40,10 +47,16 @@ public final class DatabaseMetadata {
     private final Map<Long, DataType> sourceTypesByOid = new TreeMap<>();
     private final List<Role> roles;
     private final Role owner;
+    private final Map<String, AccessList> schemaAccess;
 
-    /** {@code roles} includes a superuser; the first one is shown as the owner of every object. */
+    /** {@code roles} includes a superuser; the first one is shown as the owner of the superusers' objects. */
     public DatabaseMetadata(
-            String databaseName, List<String> schemaNames, List<RelationMetadata> relations, List<Role> roles) {
+            String databaseName,
+            List<String> schemaNames,
+            List<RelationMetadata> relations,
+            List<Role> roles,
+            Map<String, AccessList> schemaAccess) {
+        this.schemaAccess = Map.copyOf(schemaAccess);
         this.databaseName = databaseName;
         this.relations = List.copyOf(relations);
         this.roles = List.copyOf(roles);
@@ -86,6 +99,19 @@ public final class DatabaseMetadata {
 
     Role getOwner() {
         return owner;
+    }
+
+    Role getOwner(AccessList access) {
+        return access.ownerOid() == 0 ? owner : Objects.requireNonNullElse(findRole(access.ownerOid()), owner);
+    }
+
+    AccessList getSchemaAccess(String schemaName) {
+        return schemaAccess.getOrDefault(schemaName, AccessList.EMPTY);
+    }
+
+    @Nullable
+    List<String> formatAccessList(AccessList access, @Nullable String columnName) {
+        return access.formatItems(columnName, getOwner(access).name());
     }
 
     List<Role> getRoles() {

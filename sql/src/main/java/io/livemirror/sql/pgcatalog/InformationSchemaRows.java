@@ -53,7 +53,7 @@ final class InformationSchemaRows {
                         table,
                         table.getKeyAttributes(),
                         (attribute, _) -> identifyKey(table).setValue("column_name", attribute.name())));
-            case "table_privileges" -> mapRelations(this::describePrivileges);
+            case "table_privileges", "role_table_grants" -> mapRelations(this::describePrivileges);
             default -> List.of();
         };
     }
@@ -81,7 +81,9 @@ final class InformationSchemaRows {
         return new VirtualRow()
                 .setValue("catalog_name", metadata.getDatabaseName())
                 .setValue("schema_name", name)
-                .setValue("schema_owner", metadata.getOwner().name());
+                .setValue(
+                        "schema_owner",
+                        metadata.getOwner(metadata.getSchemaAccess(name)).name());
     }
 
     private VirtualRow identifyTable(RelationMetadata relation) {
@@ -125,15 +127,22 @@ final class InformationSchemaRows {
     }
 
     private Stream<VirtualRow> describePrivileges(RelationMetadata relation) {
-        return metadata.getRoles().stream()
-                .filter(role ->
-                        (relation.hasKey() || relation.isView()) && session.canSelect(role.name(), relation, null))
-                .map(role -> identifyTable(relation)
-                        .setValue("grantor", metadata.getOwner().name())
-                        .setValue("grantee", role.name())
-                        .setValue("privilege_type", "SELECT")
-                        .setValue("is_grantable", role.isSuperuser() ? "YES" : "NO")
-                        .setValue("with_hierarchy", "YES"));
+        if (relation.isBuiltIn()) {
+            return Stream.empty();
+        }
+        String ownerName = metadata.getOwner(relation.access()).name();
+        Stream<AccessList.Item> ownerItems = Stream.of("SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE")
+                .filter(privilege -> session.hasTablePrivilege(ownerName, relation, privilege))
+                .map(privilege -> new AccessList.Item(ownerName, privilege, null));
+        return Stream.concat(ownerItems, relation.access().items().stream())
+                .filter(item -> item.columnName() == null)
+                .distinct()
+                .map(item -> identifyTable(relation)
+                        .setValue("grantor", ownerName)
+                        .setValue("grantee", item.granteeName().isEmpty() ? "PUBLIC" : item.granteeName())
+                        .setValue("privilege_type", item.privilege())
+                        .setValue("is_grantable", item.granteeName().equals(ownerName) ? "YES" : "NO")
+                        .setValue("with_hierarchy", item.privilege().equals("SELECT") ? "YES" : "NO"));
     }
 
     private VirtualRow describeColumn(RelationMetadata relation, Attribute attribute, int position) {

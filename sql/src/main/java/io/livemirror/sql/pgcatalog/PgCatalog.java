@@ -40,6 +40,9 @@ public final class PgCatalog {
             case "pg_tables" -> relations.listTables();
             case "pg_views" -> relations.listViews();
             case "pg_stat_user_tables" -> relations.listTableStatistics();
+            case "pg_rewrite" -> relations.listRules();
+            case "pg_depend" -> relations.listDependencies();
+            case "pg_auth_members" -> server.listMemberships();
             case "pg_am" -> RelationRows.listAccessMethods();
             case "pg_type" -> TypeRows.listTypes(session.getMetadata());
             case "pg_enum" -> TypeRows.listEnumLabels(session.getMetadata());

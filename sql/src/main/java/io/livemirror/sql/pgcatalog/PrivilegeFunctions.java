@@ -10,9 +10,10 @@ import io.livemirror.sql.pgcatalog.RelationMetadata.Attribute;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code has_*_privilege} functions. Tables are read-only, so SELECT is their only privilege. */
+/** The {@code has_*_privilege} functions. */
 final class PrivilegeFunctions {
     @FunctionalInterface
     private interface Check {
@@ -29,13 +30,14 @@ final class PrivilegeFunctions {
             RelationMetadata relation = CatalogFunctions.findRelation(session, objects.getFirst());
             return relation == null
                     ? null
-                    : privileges.contains("select") && session.canSelect(role.name(), relation, null);
+                    : privileges.stream()
+                            .anyMatch(privilege -> session.hasTablePrivilege(role.name(), relation, privilege));
         });
         addChecks(registry, "has_any_column_privilege", objectTypes, 1, (session, role, objects, privileges) -> {
             RelationMetadata relation = CatalogFunctions.findRelation(session, objects.getFirst());
             return relation == null
                     ? null
-                    : privileges.contains("select")
+                    : privileges.contains("SELECT")
                             && relation.attributes().stream()
                                     .anyMatch(column -> session.canSelect(role.name(), relation, column.name()));
         });
@@ -45,26 +47,34 @@ final class PrivilegeFunctions {
             String columnName = relation == null ? null : findColumnName(relation, objects.get(1));
             return (relation == null || columnName == null)
                     ? null
-                    : privileges.contains("select") && session.canSelect(role.name(), relation, columnName);
+                    : privileges.contains("SELECT") && session.canSelect(role.name(), relation, columnName);
         });
         addChecks(registry, "has_schema_privilege", objectTypes, 1, (session, role, objects, privileges) -> {
-            if (objects.getFirst() instanceof String name) {
-                new ObjectNames(session).resolveOid(TypeKind.REGNAMESPACE, PostgresNames.quoteIdentifier(name));
-            }
-            return role.isSuperuser() || privileges.contains("usage");
+            long oid = objects.getFirst() instanceof String name
+                    ? new ObjectNames(session).resolveOid(TypeKind.REGNAMESPACE, PostgresNames.quoteIdentifier(name))
+                    : (Long) objects.getFirst();
+            return session.getMetadata().getSchemaNames().stream()
+                    .filter(name -> Objects.equals(session.getMetadata().findSchemaOid(name), oid))
+                    .findFirst()
+                    .map(name -> privileges.stream()
+                            .anyMatch(privilege -> session.hasNamespacePrivilege(role.name(), name, privilege)))
+                    .orElse(null);
         });
         addChecks(
                 registry,
                 "has_database_privilege",
                 objectTypes,
                 1,
-                (_, role, _, privileges) -> role.isSuperuser() || privileges.contains("connect"));
+                (session, role, _, privileges) -> privileges.stream()
+                        .anyMatch(privilege -> privilege.equals("CONNECT")
+                                || session.hasNamespacePrivilege(role.name(), null, privilege)));
         addChecks(
                 registry,
                 "pg_has_role",
                 List.of("name", "oid"),
                 1,
-                (session, role, objects, _) -> role.isSuperuser() || role.equals(getRole(session, objects.getFirst())));
+                (session, role, objects, _) -> session.hasRightsOf(
+                        role.name(), getRole(session, objects.getFirst()).oid()));
     }
 
     private static void addChecks(
@@ -73,10 +83,10 @@ final class PrivilegeFunctions {
             int objectIndex = arguments.size() - 1 - objectCount;
             Role role = getRole(session, objectIndex == 0 ? session.getCurrentRoleName() : arguments.getFirst());
             List<String> privileges = Arrays.stream(((String) arguments.getLast())
-                            .toLowerCase(Locale.ROOT)
+                            .toUpperCase(Locale.ROOT)
                             .split(",", -1))
                     .map(String::strip)
-                    .map(privilege -> role.isSuperuser() ? privilege.replace(" with grant option", "") : privilege)
+                    .map(privilege -> role.isSuperuser() ? privilege.replace(" WITH GRANT OPTION", "") : privilege)
                     .toList();
             return check.hasPrivilege(session, role, arguments.subList(objectIndex, arguments.size() - 1), privileges);
         };
@@ -88,7 +98,9 @@ final class PrivilegeFunctions {
     }
 
     private static Role getRole(CatalogSession session, Object nameOrOid) {
-        Role role = session.getMetadata().findRole(nameOrOid);
+        Role role = nameOrOid.equals("public")
+                ? new Role(0, "public", false, false, List.of(), List.of())
+                : session.getMetadata().findRole(nameOrOid);
         if (role == null) {
             throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "role \"" + nameOrOid + "\" does not exist");
         }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyNumbers the 1-based numbers of the primary key's attributes; empty if there is no key
  * @param viewText null unless the relation is a view
+ * @param referencedOids the relations that a view reads
  */
 public record RelationMetadata(
         long oid,
@@ -18,7 +19,9 @@ public record RelationMetadata(
         String name,
         List<Attribute> attributes,
         List<Integer> keyNumbers,
-        @Nullable String viewText) {
+        @Nullable String viewText,
+        List<Long> referencedOids,
+        AccessList access) {
     public static final int OID_COUNT = 4;
 
     /** A column. {@code defaultText} is its default value in text format. */
@@ -40,6 +43,14 @@ public record RelationMetadata(
                     ? defaultText
                     : PostgresNames.quoteLiteral(defaultText) + "::" + TypeRows.formatType(type.removeModifiers());
         }
+    }
+
+    boolean isBuiltIn() {
+        return oid < DatabaseMetadata.DATABASE_OID;
+    }
+
+    long getRuleOid() {
+        return oid + 3;
     }
 
     boolean isView() {

@@ -1,13 +1,11 @@
 package io.livemirror.sql.pgcatalog;
 
-import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.pgcatalog.RelationMetadata.Attribute;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** The rows of the pg_catalog relations that describe tables, views and primary keys. */
 final class RelationRows {
@@ -44,7 +42,7 @@ final class RelationRows {
                             relation.attributes().size())
                     .setValue("relkind", relation.isView() ? "v" : "r")
                     .setValue("relam", relation.isView() ? 0 : HEAP_METHOD_OID)
-                    .setValue("relacl", formatAccessList(relation, null))
+                    .setValue("relacl", metadata.formatAccessList(relation.access(), null))
                     .setValue("relhasindex", relation.hasKey())
                     .setValue("relreplident", relation.hasKey() ? "d" : "n"));
             if (relation.hasKey()) {
@@ -67,7 +65,7 @@ final class RelationRows {
             for (int index = 0; index < relation.attributes().size(); index++) {
                 Attribute attribute = relation.attributes().get(index);
                 rows.add(describeAttribute(relation.oid(), attribute, index + 1)
-                        .setValue("attacl", formatAccessList(relation, attribute.name()))
+                        .setValue("attacl", metadata.formatAccessList(relation.access(), attribute.name()))
                         .setValue("attnotnull", !attribute.nullable())
                         .setValue("atthasdef", attribute.defaultText() != null));
             }
@@ -152,7 +150,8 @@ final class RelationRows {
                 table -> new VirtualRow()
                         .setValue("schemaname", table.schemaName())
                         .setValue("tablename", table.name())
-                        .setValue("tableowner", metadata.getOwner().name())
+                        .setValue(
+                                "tableowner", metadata.getOwner(table.access()).name())
                         .setValue("hasindexes", table.hasKey())
                         .setValues(false, "hasrules", "hastriggers", "rowsecurity"));
     }
@@ -163,7 +162,7 @@ final class RelationRows {
                 view -> new VirtualRow()
                         .setValue("schemaname", view.schemaName())
                         .setValue("viewname", view.name())
-                        .setValue("viewowner", metadata.getOwner().name())
+                        .setValue("viewowner", metadata.getOwner(view.access()).name())
                         .setValue("definition", view.viewText()));
     }
 
@@ -177,18 +176,37 @@ final class RelationRows {
                         .setValue("n_live_tup", session.estimateRowCount(table)));
     }
 
-    /** Returns the grants on a relation, or those on only one of its columns, in the text form of {@code aclitem}. */
-    private @Nullable List<String> formatAccessList(RelationMetadata relation, @Nullable String columnName) {
-        if (!relation.hasKey() && !relation.isView()) {
-            return null;
+    List<VirtualRow> listRules() {
+        return mapRelations(
+                relation -> relation.viewText() != null,
+                view -> new VirtualRow()
+                        .setValue("oid", view.getRuleOid())
+                        .setValue("rulename", "_RETURN")
+                        .setValue("ev_class", view.oid())
+                        .setValue("ev_type", "1")
+                        .setValue("ev_enabled", "O")
+                        .setValue("is_instead", true));
+    }
+
+    /** Lists the dependencies of each view's rule: on the view, and on each whole relation that it reads. */
+    List<VirtualRow> listDependencies() {
+        List<VirtualRow> rows = new ArrayList<>();
+        for (RelationMetadata view : metadata.getRelations()) {
+            if (view.viewText() != null) {
+                rows.add(describeDependency(view, view.oid(), "i"));
+                view.referencedOids().forEach(oid -> rows.add(describeDependency(view, oid, "n")));
+            }
         }
-        List<String> items = metadata.getRoles().stream()
-                .filter(role -> !role.isSuperuser() && session.canSelect(role.name(), relation, columnName))
-                .filter(role -> columnName == null || !session.canSelect(role.name(), relation, null))
-                .map(role -> PostgresNames.quoteIdentifier(role.name()) + "=r/"
-                        + PostgresNames.quoteIdentifier(metadata.getOwner().name()))
-                .toList();
-        return items.isEmpty() ? null : items;
+        return rows;
+    }
+
+    private VirtualRow describeDependency(RelationMetadata view, long referencedOid, String type) {
+        return new VirtualRow()
+                .setValue("classid", metadata.findClassOid(PgCatalog.SCHEMA_NAME, "pg_rewrite"))
+                .setValue("objid", view.getRuleOid())
+                .setValue("refclassid", metadata.findClassOid(PgCatalog.SCHEMA_NAME, "pg_class"))
+                .setValue("refobjid", referencedOid)
+                .setValue("deptype", type);
     }
 
     private List<VirtualRow> mapRelations(
@@ -201,7 +219,7 @@ final class RelationRows {
                 .setValue("oid", oid)
                 .setValue("relname", name)
                 .setValue("relnamespace", metadata.findSchemaOid(relation.schemaName()))
-                .setValue("relowner", metadata.getOwner().oid())
+                .setValue("relowner", metadata.getOwner(relation.access()).oid())
                 .setValue("reltuples", relation.hasKey() ? (double) (float) session.estimateRowCount(relation) : -1.0)
                 .setValue("relpersistence", "p")
                 .setValue("relnatts", attributeCount)

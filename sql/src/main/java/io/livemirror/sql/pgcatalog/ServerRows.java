@@ -1,6 +1,7 @@
 package io.livemirror.sql.pgcatalog;
 
 import io.livemirror.sql.pgcatalog.DatabaseMetadata.Role;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The rows of the pg_catalog relations that describe the database, its schemas, roles and settings. */
@@ -23,7 +24,11 @@ final class ServerRows {
                 .map(name -> new VirtualRow()
                         .setValue("oid", metadata.findSchemaOid(name))
                         .setValue("nspname", name)
-                        .setValue("nspowner", metadata.getOwner().oid()))
+                        .setValue(
+                                "nspowner",
+                                metadata.getOwner(metadata.getSchemaAccess(name))
+                                        .oid())
+                        .setValue("nspacl", metadata.formatAccessList(metadata.getSchemaAccess(name), null)))
                 .toList();
     }
 
@@ -61,6 +66,21 @@ final class ServerRows {
                         .setValue("rolpassword", HIDDEN_PASSWORD)
                         .setValue("rolconfig", role.settings().isEmpty() ? null : role.settings()))
                 .toList();
+    }
+
+    List<VirtualRow> listMemberships() {
+        List<VirtualRow> rows = new ArrayList<>();
+        for (Role member : metadata.getRoles()) {
+            for (long groupOid : member.groupOids()) {
+                rows.add(new VirtualRow()
+                        .setValue("oid", rows.size() + 1)
+                        .setValue("roleid", groupOid)
+                        .setValue("member", member.oid())
+                        .setValue("grantor", metadata.getOwner().oid())
+                        .setValues(true, "inherit_option", "set_option"));
+            }
+        }
+        return rows;
     }
 
     List<VirtualRow> listUsers() {

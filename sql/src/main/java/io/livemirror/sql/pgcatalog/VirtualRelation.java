@@ -77,7 +77,8 @@ public final class VirtualRelation {
                 .map(column -> new RelationMetadata.Attribute(
                         column.name(), column.type(), !notNullColumnNames.contains(column.name()), null))
                 .toList();
-        return new RelationMetadata(oid, table.schemaName(), table.name(), attributes, List.of(), null);
+        return new RelationMetadata(
+                oid, table.schemaName(), table.name(), attributes, List.of(), null, List.of(), AccessList.EMPTY);
     }
 
     public List<Batch> createBatches(List<VirtualRow> rows) {

@@ -1,11 +1,16 @@
 package io.livemirror.sql.relation;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One reference to a relation, for privilege and dependency checks.
  *
  * @param columnNames the referenced columns; empty for a query such as {@code SELECT count(*)}
- * @param isThroughView whether a view's definition has the reference, so that only the view needs a privilege
+ * @param enclosingView the view whose definition has the reference, and whose owner needs the privilege
  */
-public record RelationRead(Relation relation, Set<String> columnNames, boolean isThroughView) {}
+public record RelationRead(Relation relation, Set<String> columnNames, Relation.@Nullable View enclosingView) {
+    public boolean isThroughView() {
+        return enclosingView != null;
+    }
+}

@@ -99,7 +99,7 @@ class SqlParserTest {
                         new SourceDatabase("postgres", "url"),
                         Map.of("publication", "p", "staged", "true")));
         assertThat(parseStatement("CREATE USER u WITH PASSWORD 'p' NOSUPERUSER"))
-                .isEqualTo(new CreateRole("u", new RoleOptions(true, false, "p")));
+                .isEqualTo(new CreateRole("u", new RoleOptions(true, false, "p"), List.of()));
         assertThat(((CreateView) parseStatement("CREATE VIEW v AS SELECT  1 -- end")).queryText())
                 .isEqualTo("SELECT  1");
         assertThat(((Grant) parseStatement("REVOKE SELECT (a, b) ON source FROM u")).target())

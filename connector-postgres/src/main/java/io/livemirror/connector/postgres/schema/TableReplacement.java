@@ -8,6 +8,7 @@ import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.core.schema.TableSchema;
 import java.util.Map;
 
 /** Replaces a mirrored table whose stored rows cannot follow a change, and keeps everything that refers to it. */
@@ -53,12 +54,15 @@ final class TableReplacement {
         removeTable(editor, oldId);
     }
 
-    /** Returns false if a view or a grant refers to the table, which then stays. */
+    /** Returns false if a view, or a grant other than a default privilege, refers to the table, which then stays. */
     static boolean removeUnreferencedTable(CatalogEditor editor, int tableId) {
         Catalog catalog = editor.getCatalog();
+        TableSchema table = catalog.findTableSchema(tableId);
         if (catalog.views().values().stream()
                         .noneMatch(view -> view.referencedRelationIds().contains(tableId))
                 && catalog.roles().values().stream()
+                        .filter(role ->
+                                table == null || !catalog.getAccess().hasDefaultSelect(role.id(), table.schemaName()))
                         .flatMap(role -> role.grants().stream())
                         .noneMatch(grant -> grant.objectId() == tableId)) {
             removeTable(editor, tableId);

@@ -1,0 +1,47 @@
+package io.livemirror.sql.pgcatalog;
+
+import io.livemirror.execution.function.PostgresNames;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner of an object and the grants on it.
+ *
+ * @param ownerOid 0 if the superusers own the object
+ */
+public record AccessList(long ownerOid, List<Item> items) {
+    public static final AccessList EMPTY = new AccessList(0, List.of());
+
+    /** In the order of {@link #PRIVILEGE_LETTERS}. */
+    private static final List<String> PRIVILEGE_NAMES =
+            List.of("INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "USAGE", "CREATE");
+
+    private static final String PRIVILEGE_LETTERS = "arwdDUC";
+
+    /** A grant. {@code granteeName} is empty for PUBLIC, and {@code columnName} is null for the whole object. */
+    public record Item(
+            String granteeName, String privilege, @Nullable String columnName) {}
+
+    /** Returns the grants on the object, or on only one of its columns, in the text form of {@code aclitem}. */
+    @Nullable
+    List<String> formatItems(@Nullable String columnName, String ownerName) {
+        Map<String, String> lettersByGrantee = new LinkedHashMap<>();
+        items.stream()
+                .filter(item -> Objects.equals(item.columnName, columnName))
+                .sorted(Comparator.comparingInt(item -> PRIVILEGE_NAMES.indexOf(item.privilege)))
+                .forEach(item -> lettersByGrantee.merge(
+                        item.granteeName.isEmpty() ? "" : PostgresNames.quoteIdentifier(item.granteeName),
+                        String.valueOf(PRIVILEGE_LETTERS.charAt(PRIVILEGE_NAMES.indexOf(item.privilege))),
+                        String::concat));
+        return lettersByGrantee.isEmpty()
+                ? null
+                : lettersByGrantee.entrySet().stream()
+                        .map(entry -> entry.getKey() + "=" + entry.getValue() + "/"
+                                + PostgresNames.quoteIdentifier(ownerName))
+                        .toList();
+    }
+}
