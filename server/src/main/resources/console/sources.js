@@ -8,9 +8,20 @@ const lagPlot = new Plot(document.getElementById("lag-plot"));
 const ratePlot = new Plot(document.getElementById("rate-plot"));
 let previous = { timeMillis: 0, changeCounts: new Map() };
 
+const CAUSES_BY_STAGE = {
+  sender: "its sender is silent or behind",
+  network: "its batches are slow to reach the nodes",
+  admission: "its batches wait for room in the log or in memory",
+  sync: "the log's disks are slow",
+  replay: "replay is behind the saved log",
+  report: "its watermark is slow to reach this node",
+  pause: "the process of its serving node was paused",
+};
+
 const COLUMNS = [
   { title: "Source", getValue: (source) => source.name },
   { title: "Lag", className: "number", getValue: (source) => (source.watermark === null ? "unknown" : formatDuration(source.lag_ms)) },
+  { title: "Lag by stage", className: "wrapped", getValue: formatStages },
   { title: "Status", className: "wrapped", getValue: (source) => source.problem ?? source.state },
   { title: "Changes/s", className: "number", getValue: (source) => formatCount(source.rate) },
   { title: "Saved sequence", className: "number", getValue: (source) => formatCount(source.saved_sequence) },
@@ -68,7 +79,19 @@ function findProblem(source) {
   if (source.watermark !== null && source.lag_ms <= LAG_TARGET_MILLIS) return null;
   if (source.sender_connected !== "t") return "no sender is connected";
   if (source.watermark === null) return "its sender has sent no commit or heartbeat yet";
-  return source.saved_lag_ms < source.lag_ms / 2 ? "replay is behind the saved log" : "its sender is silent or behind, or the log's disks are slow";
+  return CAUSES_BY_STAGE[listStages(source)[0]?.name ?? (source.saved_lag_ms < source.lag_ms / 2 ? "replay" : "sender")];
+}
+
+/** Lists the stages that have a part in a source's lag, the longest first. */
+function listStages(source) {
+  return Object.keys(CAUSES_BY_STAGE)
+    .map((name) => ({ name, millis: Number(source[`${name}_lag_ms`]) }))
+    .filter((stage) => stage.millis > 0)
+    .sort((left, right) => right.millis - left.millis);
+}
+
+function formatStages(source) {
+  return listStages(source).slice(0, 3).map((stage) => `${stage.name} ${formatDuration(stage.millis)}`).join(", ");
 }
 
 function getPreviousCount(source) {

@@ -46,8 +46,8 @@ final class SourceRows {
         statuses.forEach(status -> statusesById.put(status.sourceId(), status));
         List<VirtualRow> rows = new ArrayList<>();
         for (SourceDefinition source : catalog.sources().values()) {
-            SourceStatus unknown =
-                    new SourceStatus(source.id(), 0, 0, SourceWatermark.NO_WATERMARK, 0, 0, 0, 0, false, false, null);
+            SourceStatus unknown = new SourceStatus(
+                    source.id(), 0, 0, SourceWatermark.NO_WATERMARK, 0, 0, 0, 0, false, false, null, Map.of());
             rows.add(describeSource(source, statusesById.getOrDefault(source.id(), unknown), role));
         }
         return rows;
@@ -142,8 +142,9 @@ final class SourceRows {
         ConnectorStatus connector = connectors.get(source.id());
         boolean hasWatermark = status.watermarkMicros() != SourceWatermark.NO_WATERMARK;
         String error = findError(source, status, connector);
-        return new VirtualRow()
-                .setValue("name", source.name())
+        VirtualRow row = new VirtualRow();
+        status.lagMicrosByStage().forEach((stage, micros) -> row.setValue(stage.getName() + "_lag_ms", micros / 1e3));
+        return row.setValue("name", source.name())
                 .setValue(
                         "state", getState(source, status, error != null && !error.equals(SourceStatus.NO_LEADER_ERROR)))
                 .setValue("leader_node_id", status.leaderNodeId() == 0 ? null : status.leaderNodeId())

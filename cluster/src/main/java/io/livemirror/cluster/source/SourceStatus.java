@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param changeCount the number of changes that have been replayed since the source was created
  * @param hasSender whether a stream is open on the leader
  * @param error the latest rejection, replay failure or obstacle to saving that has not been resolved
+ * @param lagMicrosByStage the parts of {@code lagMicros}, or none if they are unknown
  */
 public record SourceStatus(
         int sourceId,
@@ -24,7 +26,8 @@ public record SourceStatus(
         long anomalyCount,
         boolean hasSender,
         boolean finished,
-        @Nullable String error) {
+        @Nullable String error,
+        Map<LagStage, Long> lagMicrosByStage) {
     /** The {@code error} of a source whose members have elected no leader for several seconds. */
     public static final String NO_LEADER_ERROR =
             "cannot save: the source has no leader, because too few of its nodes are up and reach each other";

@@ -1,6 +1,8 @@
 package io.livemirror.server.node;
 
+import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.time.ChangeStage;
+import io.livemirror.core.time.ProcessPauses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -10,12 +12,17 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs once a second, at the level DEBUG, the stages in which changes were delayed. */
+/** Records the pauses of the process. Logs once a second, at the level DEBUG, the stages in which changes were delayed. */
 final class DelayMonitor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DelayMonitor.class);
 
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("delay-monitor").daemon().factory());
+
+    private final Thread pauseThread = Thread.ofPlatform()
+            .name("pause-monitor")
+            .daemon()
+            .start(TimeSlice.FORWARDING.wrapThreadBody(ProcessPauses::recordPauses));
 
     DelayMonitor() {
         if (LOGGER.isDebugEnabled()) {
@@ -26,6 +33,7 @@ final class DelayMonitor implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+        pauseThread.interrupt();
     }
 
     private static void logDelays() {

@@ -4,9 +4,11 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.query.QueryService;
+import io.livemirror.cluster.source.LagStage;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.pin.PinStatus;
+import io.livemirror.cluster.source.watermark.SnapshotAges;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.io.WriteCounters;
 import io.livemirror.objectstore.S3RequestCounter;
@@ -95,11 +97,38 @@ final class NodeMetrics {
                         Tags.of("kind", kind),
                         byteCount));
         host.getLocalSourceStatuses().forEach(status -> sampleSource(catalog, status));
+        sampleSnapshotAges(
+                catalog, "snapshot", "snapshots", host.getLagAnalyzer().getAllAges());
+        sampleSnapshotAges(
+                catalog,
+                "late.snapshot",
+                "snapshots at least 25 ms old",
+                host.getLagAnalyzer().getLateAges());
         sampleMemory();
         sampleQueries();
         samples.values().stream().filter(sample -> !sample.isCurrent).forEach(sample -> registry.remove(sample.meter));
         samples.values().removeIf(sample -> !sample.isCurrent);
         return registry.scrape() + formatTables(catalog);
+    }
+
+    private void sampleSnapshotAges(Catalog catalog, String prefix, String subject, SnapshotAges ages) {
+        for (LagStage stage : LagStage.values()) {
+            addCounter(
+                    prefix + ".age.seconds",
+                    "Total age of the sampled " + subject + ", by stage",
+                    Tags.of("stage", stage.getName()),
+                    ages.getTotalSeconds(stage));
+        }
+        ages.getCountsBySourceId().forEach((sourceId, sampleCount) -> {
+            SourceDefinition source = catalog.sources().get(sourceId);
+            if (source != null) {
+                addCounter(
+                        prefix + ".samples",
+                        "Sampled " + subject + ", by the source with the lowest watermark",
+                        Tags.of("source", source.name()),
+                        sampleCount);
+            }
+        });
     }
 
     private void sampleQueries() {

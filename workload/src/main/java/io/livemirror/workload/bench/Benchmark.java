@@ -125,6 +125,7 @@ public final class Benchmark {
                     load.backpressureCount());
             criteria.evaluateExcludingDashboards(history.observations());
             criteria.evaluateLag(observations);
+            criteria.reportLagStages(monitor);
             criteria.evaluateQueries(observations);
             criteria.evaluateResources(monitor, changeRate, settings.memoryLimitBytes());
             criteria.evaluateRewriteBacklog(monitor);

@@ -54,15 +54,13 @@ public final class NodeMetricsReader implements AutoCloseable {
                 .orElse(Double.NaN);
     }
 
-    /** Sums a metric that has one label over all nodes, by the label's value. Returns none if a node did not answer. */
+    /** Sums a metric that has one label over all nodes, by the label's value. */
     static Map<String, Double> sumByLabel(List<String> metrics, String name) {
         Pattern pattern = Pattern.compile("^" + name + "\\{\\w+=\"(\\w+)\"}\\s+([-+0-9.E]+)", Pattern.MULTILINE);
-        return metrics.contains("")
-                ? Map.of()
-                : metrics.stream()
-                        .flatMap(text -> pattern.matcher(text).results())
-                        .collect(Collectors.toMap(
-                                match -> match.group(1), match -> Double.parseDouble(match.group(2)), Double::sum));
+        return metrics.stream()
+                .flatMap(text -> pattern.matcher(text).results())
+                .collect(Collectors.toMap(
+                        match -> match.group(1), match -> Double.parseDouble(match.group(2)), Double::sum));
     }
 
     private String fetchMetrics(String address) {

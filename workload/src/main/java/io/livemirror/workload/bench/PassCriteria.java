@@ -4,7 +4,6 @@ import io.livemirror.workload.driver.QueryDriver;
 import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.query.QueryRole;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /** Computes the benchmark's figures for the measured window, and decides whether the rate passes. */
 record PassCriteria(TimeWindow window, Report report) {
@@ -127,16 +125,33 @@ record PassCriteria(TimeWindow window, Report report) {
                 latencyMillis);
     }
 
-    private void reportStorageBytes(ResourceMonitor monitor, double changeRate) {
-        Map<String, @Nullable BigDecimal> bytesByKind = new TreeMap<>();
-        double objectBytes = 0;
-        for (String kind : monitor.listObjectKinds()) {
-            double byteCount = monitor.computeRate(window, sample -> sample.getStorageBytes(kind)) / changeRate;
-            bytesByKind.put(kind, Report.roundFigure(byteCount));
-            objectBytes += byteCount;
+    /** Reports the mean age of the snapshots by stage, as the gateways sampled it, and the same for the late ones. */
+    void reportLagStages(ResourceMonitor monitor) {
+        for (String prefix : List.of("", "late_")) {
+            Map<String, Double> sampleRates =
+                    monitor.computeRatesByLabel(window, "livemirror_" + prefix + "snapshot_samples_total");
+            report.putQuotients(
+                    prefix + "lag_ms_by_stage",
+                    monitor.computeRatesByLabel(window, "livemirror_" + prefix + "snapshot_age_seconds_total"),
+                    sumValues(sampleRates) / 1_000);
+            Map<String, Double> highestRates = new LinkedHashMap<>();
+            sampleRates.entrySet().stream()
+                    .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+                    .limit(3)
+                    .forEach(entry -> highestRates.put(entry.getKey(), entry.getValue()));
+            report.putQuotients(prefix + "slowest_source_percent", highestRates, sumValues(sampleRates) / 100);
         }
-        report.putFigure("object_bytes_per_change_by_kind", bytesByKind);
-        report.putFigure("object_bytes_per_change", bytesByKind.isEmpty() ? Double.NaN : objectBytes);
+    }
+
+    private static double sumValues(Map<String, Double> values) {
+        return values.values().stream().reduce(Double::sum).orElse(Double.NaN);
+    }
+
+    private void reportStorageBytes(ResourceMonitor monitor, double changeRate) {
+        Map<String, Double> ratesByKind = monitor.computeRatesByLabel(window, ResourceSample.STORAGE_BYTES);
+        ratesByKind.remove(ResourceSample.SPILL_KIND);
+        report.putQuotients("object_bytes_per_change_by_kind", ratesByKind, changeRate);
+        report.putFigure("object_bytes_per_change", sumValues(ratesByKind) / changeRate);
         report.putFigure(
                 "spill_bytes_per_change", monitor.computeRate(window, ResourceSample::getSpillBytes) / changeRate);
         report.putFigure(

@@ -38,6 +38,13 @@ public final class Report {
         putFigure(name, values.mapToObj(Report::roundFigure).toList());
     }
 
+    /** Adds an object with each of {@code values} divided by {@code divisor}. */
+    public void putQuotients(String name, Map<String, Double> values, double divisor) {
+        Map<String, @Nullable BigDecimal> quotients = new LinkedHashMap<>();
+        values.forEach((key, value) -> quotients.put(key, roundFigure(value / divisor)));
+        putFigure(name, quotients);
+    }
+
     /** Fails the run with the formatted message unless {@code holds}. */
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
     public synchronized void requireCondition(boolean holds, String failureFormat, Object... arguments) {

@@ -15,11 +15,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,13 +70,14 @@ final class ResourceMonitor implements AutoCloseable {
         return ResourceSample.computeRate(samples, window, field);
     }
 
-    /** Lists the kinds of the objects that the nodes have uploaded. */
-    List<String> listObjectKinds() {
-        return samples.stream()
-                .flatMap(sample -> sample.storageBytesByKind().keySet().stream())
-                .filter(kind -> !kind.equals(ResourceSample.SPILL_KIND))
+    /** Returns the increase per second of a labeled counter, by label. */
+    Map<String, Double> computeRatesByLabel(TimeWindow window, String name) {
+        Map<String, Double> rates = new TreeMap<>();
+        samples.stream()
+                .flatMap(sample -> sample.labeledCounters().getOrDefault(name, Map.of()).keySet().stream())
                 .distinct()
-                .toList();
+                .forEach(label -> rates.put(label, computeRate(window, sample -> sample.getCounter(name, label))));
+        return rates;
     }
 
     /** Returns the size of all files of a local cluster, or NaN without one. */
@@ -136,7 +140,11 @@ final class ResourceMonitor implements AutoCloseable {
                 metrics.stream()
                         .mapToDouble(text -> sumValues(text, "livemirror_buffer_pool_loaded_bytes_total"))
                         .sum(),
-                NodeMetricsReader.sumByLabel(metrics, "livemirror_storage_written_bytes_total"));
+                metrics.contains("")
+                        ? Map.of()
+                        : ResourceSample.LABELED_COUNTER_NAMES.stream()
+                                .collect(Collectors.toMap(
+                                        name -> name, name -> NodeMetricsReader.sumByLabel(metrics, name))));
     }
 
     private static double sumIoBytes(List<ProcessHandle> processes, String field) {

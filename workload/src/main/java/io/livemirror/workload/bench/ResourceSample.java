@@ -13,7 +13,7 @@ import java.util.function.ToDoubleFunction;
  * @param diskBytes the size of all the cluster's files
  * @param backlogRowCount the dead rows of the large tables in excess of half their live rows
  * @param diskReadBytes the cumulative bytes that the nodes read from the device, not from the page cache
- * @param storageBytesByKind the cumulative bytes of uploaded objects and spills; empty if a node did not answer
+ * @param labeledCounters the nodes' sums of {@link #LABELED_COUNTER_NAMES}, by name and label; empty if a node did not answer
  */
 record ResourceSample(
         long timestampMicros,
@@ -31,15 +31,24 @@ record ResourceSample(
         double rewriteCount,
         double diskReadBytes,
         double poolLoadBytes,
-        Map<String, Double> storageBytesByKind) {
+        Map<String, Map<String, Double>> labeledCounters) {
     static final String SPILL_KIND = "spill";
 
-    double getStorageBytes(String kind) {
-        return storageBytesByKind.isEmpty() ? Double.NaN : storageBytesByKind.getOrDefault(kind, 0.0);
+    static final String STORAGE_BYTES = "livemirror_storage_written_bytes_total";
+    static final List<String> LABELED_COUNTER_NAMES = List.of(
+            STORAGE_BYTES,
+            "livemirror_snapshot_age_seconds_total",
+            "livemirror_snapshot_samples_total",
+            "livemirror_late_snapshot_age_seconds_total",
+            "livemirror_late_snapshot_samples_total");
+
+    double getCounter(String name, String label) {
+        Map<String, Double> valuesByLabel = labeledCounters.get(name);
+        return valuesByLabel == null ? Double.NaN : valuesByLabel.getOrDefault(label, 0.0);
     }
 
     double getSpillBytes() {
-        return getStorageBytes(SPILL_KIND);
+        return getCounter(STORAGE_BYTES, SPILL_KIND);
     }
 
     /**

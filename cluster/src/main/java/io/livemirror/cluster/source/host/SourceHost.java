@@ -9,6 +9,7 @@ import io.livemirror.cluster.source.SenderLink;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.pin.ClusterPins;
+import io.livemirror.cluster.source.watermark.LagAnalyzer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
@@ -140,6 +141,10 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     public void receiveFrame(SenderLink link, IngestMessage.Frame frame, Runnable handledListener) {
         node.receiveFrame(link, frame);
         loop.execute(handledListener);
+    }
+
+    public LagAnalyzer getLagAnalyzer() {
+        return node.getWatermarks().getLagAnalyzer();
     }
 
     public int getNodeId() {

@@ -12,6 +12,7 @@ import io.livemirror.cluster.source.ingest.IngestCoordinator;
 import io.livemirror.cluster.source.ingest.LogTail;
 import io.livemirror.cluster.source.replay.CommittedLog;
 import io.livemirror.cluster.source.replay.ReplaySession;
+import io.livemirror.cluster.source.watermark.LagTrace;
 import io.livemirror.cluster.source.watermark.ReplicaReport;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -420,7 +421,18 @@ final class SourceReplica {
                 ingest.hasSender(),
                 publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
                 error == null ? stallError : error,
-                isCorruptionError);
+                isCorruptionError,
+                state == null ? null : updateLagTrace(state.progress()));
+    }
+
+    private @Nullable LagTrace updateLagTrace(SourceProgress applied) {
+        LagTrace trace = tail.getLagTracer()
+                .updateTrace(
+                        tail.getState().progress().watermarkMicros(),
+                        committed.getState().progress().watermarkMicros(),
+                        applied.watermarkMicros(),
+                        node.getClock().getMicros());
+        return node.getCatalog().features().hasLevel3() ? trace : null;
     }
 
     private static TargetMembership createTarget(Placement placement) {

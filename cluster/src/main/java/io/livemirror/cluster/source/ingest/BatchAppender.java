@@ -32,6 +32,12 @@ final class BatchAppender {
 
     /** Returns false if the batch must wait, or is refused with its {@code error}. */
     boolean tryAppend(IncomingBatch batch) {
+        boolean isAppended = tryAppendEntries(batch);
+        tail.getLagTracer().recordBatch(batch.receiptMicros, batch.arrivalMicros, !isAppended && batch.error == null);
+        return isAppended;
+    }
+
+    private boolean tryAppendEntries(IncomingBatch batch) {
         if (group.hasBackpressure()) {
             cancelValidation();
             return false;

@@ -19,8 +19,11 @@ final class IncomingBatch {
     final @Nullable BatchPart part;
     final SenderPosition position;
 
-    /** When it arrived, on the steady clock. */
+    /** When its sender numbered it, on the steady clock. */
     final long receiptMicros;
+
+    /** When this node had read it. Set before the log thread gets the batch. */
+    long arrivalMicros;
 
     volatile @Nullable ValidBatch valid;
     volatile @Nullable LivemirrorException error;
@@ -32,6 +35,7 @@ final class IncomingBatch {
         this.encoded = encoded;
         this.position = position;
         this.receiptMicros = receiptMicros;
+        arrivalMicros = receiptMicros;
         part = BatchPart.findPart(encoded);
     }
 

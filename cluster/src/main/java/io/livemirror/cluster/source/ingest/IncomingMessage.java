@@ -35,6 +35,7 @@ public final class IncomingMessage {
             long numberedMicros = Math.min(item.numberedMicros() + clockOffsetMicros, nowMicros);
             ChangeStage.DELIVERY.recordDelay(1_000 * (nowMicros - numberedMicros), envelope.sourceId());
             batch = new IncomingBatch(item.bytes(), SenderPosition.NONE, numberedMicros);
+            batch.arrivalMicros = nowMicros;
             batch.validateIfSmall(environment.catalogs().getCatalog(), keepsDecoded);
         } else {
             batch = null;

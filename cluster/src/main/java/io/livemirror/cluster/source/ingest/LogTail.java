@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.ingest;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.cluster.source.watermark.LagTracer;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
@@ -18,6 +19,7 @@ public final class LogTail {
     private static final int MAX_DECODED_COUNT = 8;
 
     private final Queue<DecodedBody> decodedBodies = new ArrayDeque<>();
+    private final LagTracer lagTracer = new LagTracer();
     private final RaftGroup group;
     private final GroupLog log;
     private final int nodeId;
@@ -49,7 +51,11 @@ public final class LogTail {
         return null;
     }
 
-    SourceState getState() {
+    public LagTracer getLagTracer() {
+        return lagTracer;
+    }
+
+    public SourceState getState() {
         return state;
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.watermark;
 
+import io.livemirror.cluster.source.LagStage;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.log.wal.Fields;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,11 +22,13 @@ import java.util.Map;
  * @param scanCount the fragments that the node is running
  */
 record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<ReplicaReport> replicas) {
-    private static final int MAX_ENTRY_BYTES = 160;
+    private static final int MAX_ENTRY_BYTES = 232;
     private static final int SERVING = 1;
     private static final int FINISHED = 2;
     private static final int HAS_SENDER = 4;
     private static final int CORRUPTION_ERROR = 8;
+    private static final int HAS_TRACE = 16;
+    private static final List<LagStage> STAGES = List.of(LagStage.values());
 
     byte[] encode() {
         ByteBuffer target = ByteBuffer.allocate((1 + replicas.size()) * MAX_ENTRY_BYTES);
@@ -34,7 +38,8 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
             int flags = (replica.serving() ? SERVING : 0)
                     | (replica.finished() ? FINISHED : 0)
                     | (replica.hasSender() ? HAS_SENDER : 0)
-                    | (replica.isCorruptionError() ? CORRUPTION_ERROR : 0);
+                    | (replica.isCorruptionError() ? CORRUPTION_ERROR : 0)
+                    | (replica.trace() != null ? HAS_TRACE : 0);
             putNumbers(target, flags, replica.sourceId(), replica.leaderNodeId(), replica.recoveryEpoch());
             if (replica.serving()) {
                 SourceProgress progress = replica.progress();
@@ -54,6 +59,18 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
                     replica.savedWatermarkMicros() - wallMicros,
                     replica.catalogVersion(),
                     replica.anomalyCount());
+            LagTrace trace = replica.trace();
+            if (trace != null) {
+                putNumbers(
+                        target,
+                        trace.networkMicros(),
+                        trace.admissionMicros(),
+                        trace.syncMicros(),
+                        trace.replayMicros(),
+                        trace.pauseMicros(),
+                        trace.appliedMicros() - wallMicros,
+                        STAGES.indexOf(trace.waitingStage()));
+            }
         }
         return Arrays.copyOf(target.array(), target.position());
     }
@@ -78,7 +95,8 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
                     (flags & HAS_SENDER) != 0,
                     getNumber(source),
                     errorsBySourceId.get(sourceId),
-                    (flags & CORRUPTION_ERROR) != 0));
+                    (flags & CORRUPTION_ERROR) != 0,
+                    (flags & HAS_TRACE) != 0 ? state.decodeTrace(source) : null));
         }
         return state;
     }
@@ -114,6 +132,17 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
                 getNumber(source),
                 new SourceProgress.Contact((int) getNumber(source), getTime(source), getTime(source)),
                 SenderPosition.NONE);
+    }
+
+    private LagTrace decodeTrace(ByteBuffer source) {
+        return new LagTrace(
+                getNumber(source),
+                getNumber(source),
+                getNumber(source),
+                getNumber(source),
+                getNumber(source),
+                getTime(source),
+                STAGES.get((int) getNumber(source)));
     }
 
     private long getTime(ByteBuffer source) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param recoveryEpoch rises with each recovery by an operator, after which the source's progress may be lower
  * @param serving whether the member answers queries; only then does {@code progress} say what it has applied
  * @param catalogVersion the newest that the source's log has saved
+ * @param trace null unless the member serves, and below feature level 3
  */
 public record ReplicaReport(
         int sourceId,
@@ -24,7 +25,8 @@ public record ReplicaReport(
         boolean hasSender,
         long anomalyCount,
         @Nullable String error,
-        boolean isCorruptionError) {
+        boolean isCorruptionError,
+        @Nullable LagTrace trace) {
 
     /**
      * Returns whether subscribers need this report at once. What a serving replica has saved can wait for the report
@@ -45,7 +47,8 @@ public record ReplicaReport(
                         hasSender,
                         anomalyCount,
                         error,
-                        isCorruptionError));
+                        isCorruptionError,
+                        previous.trace));
     }
 
     /** Returns the highest timestamp that can be pinned. */

@@ -89,6 +89,12 @@ final class SourceReports {
                         .findFirst();
     }
 
+    @Nullable
+    LagTrace findTrace(int nodeId) {
+        ReplicaReport report = reports.get(nodeId);
+        return report == null ? null : report.trace();
+    }
+
     boolean isServedBy(int nodeId) {
         ReplicaReport report = reports.get(nodeId);
         return report != null && report.serving();
@@ -127,7 +133,7 @@ final class SourceReports {
         return published;
     }
 
-    SourceStatus computeStatus(WatermarkView view) {
+    SourceStatus computeStatus(WatermarkView view, LagAnalyzer analyzer) {
         int leaderNodeId = 0;
         long savedSequence = highestServing == null ? 0 : highestServing.savedSequence();
         long savedWatermarkMicros = SourceWatermark.NO_WATERMARK;
@@ -162,7 +168,8 @@ final class SourceReports {
                     0,
                     hasSender,
                     false,
-                    error);
+                    error,
+                    Map.of());
         }
         long watermarkMicros = highestServing.progress().watermarkMicros();
         long lagMicros = watermarkMicros == SourceWatermark.NO_WATERMARK || highestServing.finished()
@@ -179,6 +186,7 @@ final class SourceReports {
                 highestServing.anomalyCount(),
                 hasSender,
                 highestServing.finished(),
-                error);
+                error,
+                analyzer.divideLag(view.findSource(sourceId), lagMicros));
     }
 }

@@ -38,6 +38,9 @@ public final class WatermarkExchange {
     /** The tick grows with the neighbors of the busiest node, which bounds the packets that any node sends and receives. */
     private static final long TICK_MICROS_PER_NEIGHBOR = 500;
 
+    /** A change that is not urgent is sent after this delay, so that gateways learn in which stage a batch has stalled. */
+    private static final long MAX_CHANGE_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
+
     private final Transport transport;
     private final SteadyClock clock;
     private final int nodeId;
@@ -69,6 +72,7 @@ public final class WatermarkExchange {
     private boolean hasRequestedCatalog;
     private long nextRoundMicros;
     private long nextTickMicros;
+    private long changeDueMicros = Long.MAX_VALUE;
 
     private record HeldReport(NodeReport report, long sequence, long receiptMicros) {}
 
@@ -125,7 +129,7 @@ public final class WatermarkExchange {
         pins.setMemberIds(catalog.nodes().keySet());
         replicas.keySet().retainAll(catalog.sources().keySet());
         relayMicros.keySet().retainAll(catalog.nodes().keySet());
-        table.setCatalog(catalog, nodeId);
+        table.setCatalog(catalog, nodeId, getTickMicros());
         unpublishedReplicas.addAll(replicas.values());
         nextRoundMicros = clock.getMicros();
     }
@@ -145,7 +149,9 @@ public final class WatermarkExchange {
         if (!unpublishedReplicas.isEmpty()) {
             table.putLocalReports(nodeId, unpublishedReplicas);
             unpublishedReplicas.clear();
+            changeDueMicros = Math.min(changeDueMicros, nowMicros + MAX_CHANGE_DELAY_MICROS);
         }
+        hasNewState |= nowMicros >= changeDueMicros;
         if (nowMicros >= nextRoundMicros) {
             nextRoundMicros = nowMicros + ROUND_MICROS;
             startRound(nowMicros);
@@ -162,11 +168,15 @@ public final class WatermarkExchange {
                 dueMicros = Math.min(dueMicros, nextTickMicros);
                 break;
             }
-            nextTickMicros = nowMicros + TICK_MICROS_PER_NEIGHBOR * topology.maxNeighborCount();
+            nextTickMicros = nowMicros + getTickMicros();
             holdOwnReports(nowMicros);
             sendMessage(entry.getKey(), entry.getValue(), nowMicros);
         }
         return TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros);
+    }
+
+    private long getTickMicros() {
+        return TICK_MICROS_PER_NEIGHBOR * topology.maxNeighborCount();
     }
 
     private void startRound(long nowMicros) {
@@ -255,6 +265,7 @@ public final class WatermarkExchange {
         }
         if (hasNewState) {
             hasNewState = false;
+            changeDueMicros = Long.MAX_VALUE;
             wasLive = nowMicros <= demandEndMicros;
             holdOwnReport(
                     false,

@@ -40,6 +40,7 @@ public final class WatermarkTable implements ClusterWatermarks {
     private final Condition changed = lock.newCondition();
     private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
     private final SortedMap<Integer, SourceReports> sources = new TreeMap<>();
+    private final LagAnalyzer lagAnalyzer;
     private long horizonMicros = ControlMessage.NONE;
     private final AtomicInteger localScanCount = new AtomicInteger();
     private int nextCatalogId;
@@ -52,6 +53,11 @@ public final class WatermarkTable implements ClusterWatermarks {
     WatermarkTable(SteadyClock clock, Runnable subscriptionRequest) {
         this.clock = clock;
         this.subscriptionRequest = subscriptionRequest;
+        lagAnalyzer = new LagAnalyzer(clock, peers, sources);
+    }
+
+    public LagAnalyzer getLagAnalyzer() {
+        return lagAnalyzer;
     }
 
     @Override
@@ -59,6 +65,13 @@ public final class WatermarkTable implements ClusterWatermarks {
         noteDemand();
         if (subscribing) {
             waitForSubscription();
+        }
+        if (lagAnalyzer.isSampleDue()) {
+            return computeLocked(() -> {
+                ImmutableView current = publishView();
+                lagAnalyzer.sampleSnapshotAge(current);
+                return current;
+            });
         }
         return getCurrentView();
     }
@@ -98,7 +111,7 @@ public final class WatermarkTable implements ClusterWatermarks {
     private List<SourceStatus> computeStatuses(WatermarkView current, Predicate<SourceReports> filter) {
         return computeLocked(() -> sources.values().stream()
                 .filter(filter)
-                .map(source -> source.computeStatus(current))
+                .map(source -> source.computeStatus(current, lagAnalyzer))
                 .toList());
     }
 
@@ -113,7 +126,7 @@ public final class WatermarkTable implements ClusterWatermarks {
         WatermarkView current = getCurrentView();
         return computeLocked(() -> {
             SourceReports source = sources.get(sourceId);
-            return source != null && source.computeStatus(current).savedSequence() > 0;
+            return source != null && source.computeStatus(current, lagAnalyzer).savedSequence() > 0;
         });
     }
 
@@ -158,8 +171,9 @@ public final class WatermarkTable implements ClusterWatermarks {
         return demandEndMicros;
     }
 
-    void setCatalog(Catalog catalog, int localNodeId) {
+    void setCatalog(Catalog catalog, int localNodeId, long reportTickMicros) {
         update(() -> {
+            lagAnalyzer.setCatalog(catalog, reportTickMicros);
             nextCatalogId = catalog.nextId();
             sources.keySet().retainAll(catalog.sources().keySet());
             catalog.sources().keySet().forEach(sourceId -> sources.computeIfAbsent(sourceId, SourceReports::new));
