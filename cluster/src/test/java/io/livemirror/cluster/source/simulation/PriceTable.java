@@ -21,7 +21,7 @@ final class PriceTable {
         this.cluster = cluster;
     }
 
-    /** Creates the table, widens its amount, or drops and creates it. */
+    /** Creates the table, widens its amount, or drops and creates it and declares the senders migrated. */
     void changeDefinition() {
         TableDefinition old = findTable(cluster.getCatalog());
         boolean widens = old != null && old.schema().version() < MAX_SCALE;
@@ -36,6 +36,10 @@ final class PriceTable {
             int tableId = widens ? old.schema().id() : editor.allocateId();
             editor.putTable(new TableDefinition(
                     new TableSchema(tableId, version, "public", "price", columns, List.of(1)), List.of(), 3));
+            if (old != null && !widens) {
+                cluster.senders.forEach(
+                        sender -> editor.updateReusedNames(names -> names.withMigration(tableId, sender.sourceId, 1)));
+            }
         });
         changeVersions.add(cluster.getCatalog().version());
     }
