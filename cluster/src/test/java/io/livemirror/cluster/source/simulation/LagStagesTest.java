@@ -18,8 +18,9 @@ class LagStagesTest {
     @EnumSource(names = {"SENDER", "SYNC", "REPLAY"})
     void slowStageHasMostOfTheLateSnapshotsAge(LagStage slowStage) {
         try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
-            cluster.sendIntervalNanos = 4 * Scheduler.MILLISECOND;
-            cluster.addSender();
+            cluster.sendIntervalNanos = 10 * Scheduler.MILLISECOND;
+            // Transactions would fill the simulated send window, whose wait counts for the sender.
+            cluster.addSender().generates = false;
             cluster.raiseFeatureLevel();
             cluster.waitUntil("the cluster has started", cluster::isSettled);
             runQueries(cluster, 20);
@@ -46,10 +47,7 @@ class LagStagesTest {
         switch (stage) {
             case SYNC -> cluster.nodes.forEach(node -> node.addedWriteNanos = DELAY_NANOS);
             case REPLAY -> cluster.nodes.forEach(node -> node.maximumReplayNanos = 2 * DELAY_NANOS);
-            default -> {
-                cluster.senders.getFirst().generates = false;
-                cluster.senders.getFirst().sendsHeartbeats = false;
-            }
+            default -> cluster.senders.getFirst().sendsHeartbeats = false;
         }
     }
 
