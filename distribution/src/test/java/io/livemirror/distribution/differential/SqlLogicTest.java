@@ -109,6 +109,16 @@ class SqlLogicTest {
         databases.applyChanges(SOURCE_NAMES, sources -> {
             for (String table : mirroredTables) {
                 String name = table.substring(0, table.indexOf('|'));
+                // The files reuse each other's table names.
+                for (int index = 0; index < sources.size(); index++) {
+                    Sql.execute(
+                            databases.livemirror,
+                            "ALTER TABLE %s_rows SET SOURCE %s MIGRATED AT SEQUENCE %d"
+                                    .formatted(
+                                            name,
+                                            SOURCE_NAMES.get(index),
+                                            sources.get(index).getSavedSequence() + 1));
+                }
                 TableSchema schema = databases.client.getTable(name + "_rows");
                 sources.forEach(source -> source.truncate(schema));
                 databases.forEachRow(
