@@ -360,10 +360,12 @@ class Scenario:
             for source in self.options.source_names:
                 self.call_sender(source, "enable_priority_column")
             self.fetch_rows("ALTER TABLE account ALTER COLUMN revision TYPE bigint")
+        # These names are reused, and no sender's log has their earlier columns.
+        declarations = "".join(f", SET SOURCE {source} MIGRATED AT SEQUENCE 1" for source in self.options.source_names)
         for default_value in self.random.sample(range(1_000), 3):
-            self.fetch_rows(f"ALTER TABLE account ADD COLUMN added integer DEFAULT {default_value}")
+            self.fetch_rows(f"ALTER TABLE account ADD COLUMN added integer DEFAULT {default_value}{declarations}")
             time.sleep(0.3)
-            self.fetch_rows("ALTER TABLE account RENAME COLUMN added TO renamed")
+            self.fetch_rows(f"ALTER TABLE account RENAME COLUMN added TO renamed{declarations}")
             with self.open_session("definition") as session:
                 session.run_query("added_column_count", default_value)
                 session.run_query("priority_total")
