@@ -5,7 +5,7 @@ import io.livemirror.system.StatusMessage.NodeHealth;
 import io.livemirror.system.StatusMessage.Report;
 import io.livemirror.system.StatusMessage.Request;
 import io.livemirror.system.StatusMessage.Topic;
-import java.io.IOException;
+import io.livemirror.core.memory.ResidentMemory;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,15 +62,7 @@ public final class NodeReporter {
     }
 
     public static @Nullable Long readAnonymousMemoryBytes() {
-        try {
-            return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                    // The Z collector maps its heap as shared memory.
-                    .filter(line -> line.startsWith("RssAnon:") || line.startsWith("RssShmem:"))
-                    .map(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
-                    .reduce(Long::sum)
-                    .orElse(null);
-        } catch (IOException _) {
-            return null;
-        }
+        ResidentMemory resident = ResidentMemory.readProcess();
+        return resident == null ? null : resident.privateBytes() + resident.sharedBytes();
     }
 }

@@ -310,19 +310,20 @@ public final class BufferPool {
         }
     }
 
-    private void releaseIfEmpty(@Nullable PoolSegment claimed) {
+    private boolean releaseIfEmpty(@Nullable PoolSegment claimed) {
         if (claimed != null && claimed.isEmpty()) {
             queues.releaseSegment(claimed);
-        } else if (claimed != null) {
+            return true;
+        }
+        if (claimed != null) {
             claimed.removeUser();
         }
+        return false;
     }
 
-    /** Returns one segment to the system, if the pool is above its capacity. */
-    public void releaseExcess() {
-        if (getUsedBytes() > getCapacityBytes()) {
-            releaseIfEmpty(sweepOldest(Region.COLUMNS, 0, 0, false));
-        }
+    /** Tries to return one segment to the system, if the pool is above its capacity. Returns whether it has. */
+    public boolean releaseExcess() {
+        return getUsedBytes() > getCapacityBytes() && releaseIfEmpty(sweepOldest(Region.COLUMNS, 0, 0, false));
     }
 
     /** Evicts every buffer that is not in use. */

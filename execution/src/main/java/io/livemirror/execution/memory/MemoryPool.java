@@ -15,6 +15,8 @@ public final class MemoryPool {
     /** Null in a pool that itself counts native memory. */
     private final @Nullable MemoryPool nativePool;
 
+    private volatile Runnable growthListener = () -> {};
+
     public MemoryPool(long limitBytes) {
         this(limitBytes, limitBytes);
     }
@@ -44,6 +46,11 @@ public final class MemoryPool {
         return nativePool == null ? this : nativePool;
     }
 
+    /** {@code listener} runs after each successful reservation, before its owner allocates the memory. */
+    public void setGrowthListener(Runnable listener) {
+        growthListener = listener;
+    }
+
     public MemoryReservation createReservation() {
         return new MemoryReservation(this);
     }
@@ -69,6 +76,7 @@ public final class MemoryPool {
             reservedBytes.addAndGet(-byteCount);
             return false;
         }
+        growthListener.run();
         return true;
     }
 

@@ -5,19 +5,27 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.memory.HeapShare;
 
 /**
- * Divides a node's memory bound. What the fields leave is for the JVM itself: code, metadata, stacks and the collector.
+ * The limits of the users of a node's memory. All can be at their limits at once, beside the JVM's code, metadata and
+ * stacks. The buffer pool has whatever they do not use at the moment.
  *
- * @param heapBytes the Java heap, which {@link HeapShare} divides
+ * @param totalBytes the bound on the node's anonymous memory
+ * @param heapBytes the largest Java heap, which {@link HeapShare} divides
  * @param networkBytes direct buffers of the network and the write-ahead log
- * @param storageBytes write buffers, the hash tables of primary indexes and the buffer pool
+ * @param storageBytes replay's reserve: write buffers, the hash tables of primary indexes and the smallest buffer pool
  * @param queryBytes the native buffers of queries
  */
-public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes, long queryBytes) {
+public record MemoryLayout(long totalBytes, long heapBytes, long networkBytes, long storageBytes, long queryBytes) {
     /** Below this, the heap has too little headroom for a burst of catching up. */
     public static final long MIN_TOTAL_BYTES = 1L << 30;
 
     /** What a loaded JVM was measured to need for compiled code, metadata, stacks and compiler arenas. */
-    private static final long JVM_BASE_BYTES = 336L << 20;
+    public static final long JVM_BASE_BYTES = 336L << 20;
+
+    /** This fraction of the bound stays free, for what the JVM allocates without a reservation. */
+    private static final int MARGIN_DIVISOR = 20;
+
+    private static final long MIN_INITIAL_HEAP_BYTES = 512L << 20;
+    private static final long MAX_INITIAL_HEAP_BYTES = 4L << 30;
 
     /** In a smaller heap, the shares are too small for the write buffers and the log of a few dozen sources. */
     private static final long MIN_HEAP_BYTES = 384L << 20;
@@ -32,12 +40,33 @@ public record MemoryLayout(long heapBytes, long networkBytes, long storageBytes,
                     SqlState.INVALID_PARAMETER_VALUE,
                     "%dm of memory is below the minimum of %dm".formatted(totalBytes >> 20, MIN_TOTAL_BYTES >> 20));
         }
-        long usableBytes = totalBytes - JVM_BASE_BYTES - totalBytes / 20;
+        long usableBytes = totalBytes - JVM_BASE_BYTES - totalBytes / MARGIN_DIVISOR;
         long networkBytes = Math.min(usableBytes / 10, 512L << 20);
         long heapBytes = Math.max(Math.min(usableBytes / 2, (usableBytes + LARGE_NODE_BYTES) / 4), MIN_HEAP_BYTES);
         long nativeBytes = usableBytes - networkBytes - heapBytes;
         long queryBytes = nativeBytes / 5;
-        return new MemoryLayout(heapBytes, networkBytes, nativeBytes - queryBytes, queryBytes);
+        return new MemoryLayout(totalBytes, heapBytes, networkBytes, nativeBytes - queryBytes, queryBytes);
+    }
+
+    /** Returns what the heap, storage, queries and the JVM share. */
+    public long getBudgetBytes() {
+        return totalBytes - totalBytes / MARGIN_DIVISOR;
+    }
+
+    /** Returns storage's memory while the heap and the JVM are at their minimums, and no query runs. */
+    public long getMaxStorageBytes() {
+        return getBudgetBytes() - getInitialHeapBytes() - JVM_BASE_BYTES;
+    }
+
+    /** Returns the part of the heap that is committed at the start, and is never given to the buffer pool. */
+    public long getInitialHeapBytes() {
+        return Math.min(heapBytes, Math.clamp(totalBytes / 4, MIN_INITIAL_HEAP_BYTES, MAX_INITIAL_HEAP_BYTES));
+    }
+
+    /** Returns the heap for {@code survivorBytes} of live objects, and for the garbage between two collections. */
+    public long computeHeapTargetBytes(long survivorBytes) {
+        long garbageBytes = Math.max(getInitialHeapBytes() / 2, survivorBytes / 2);
+        return Math.clamp(survivorBytes + survivorBytes / 4 + garbageBytes, getInitialHeapBytes(), heapBytes);
     }
 
     /** Returns the size from which freed native memory goes back to the system at once. Reuse is faster, but needs room. */

@@ -63,6 +63,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import io.livemirror.storage.memory.MemoryBudget;
+import io.livemirror.storage.memory.MetadataBudget;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -150,7 +153,16 @@ final class Node {
         setFirstPassword(catalogs);
         registration.registerNode(fatalErrorHandler);
 
-        StorageEngine storage = openStorage(directory, objectStore);
+        Executor storageExecutor = startStorageExecutor();
+        MemoryBudget storageBudget = new MemoryBudget(
+                memory.storageBytes(), memory.getMaxStorageBytes(), MetadataBudget.createForHeap(), storageExecutor);
+        StorageEngine storage = new LocalStorageEngine(
+                StorageConfiguration.createDefault(directory.resolve("storage-spill"), memory.storageBytes()),
+                storageBudget,
+                Disk.LOCAL,
+                objectStore,
+                Clock.SYSTEM,
+                storageExecutor);
         SourceHost host = addService(SourceHost.start(
                 SourceHostOptions.createDefault(directory.getLogDirectory(), config.logBudgetBytes())
                         .withCheckpointInterval(config.checkpointInterval()),
@@ -174,6 +186,7 @@ final class Node {
                 host.getWatermarks(),
                 host,
                 host.getPins()));
+        addService(MemoryBalancer.start(memory, storageBudget, queries.getMemoryPool().getNativePool()));
         ConnectorHost connectors = addService(ConnectorHost.start(
                 config.node().id(),
                 new ConnectorServices(catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool"))));
@@ -289,7 +302,7 @@ final class Node {
         });
     }
 
-    private StorageEngine openStorage(DataDirectory directory, ObjectStore objectStore) throws IOException {
+    private Executor startStorageExecutor() {
         ThreadFactory factory = Thread.ofPlatform().name("storage-", 0).daemon().factory();
         // Half of these threads wait for the object store at any time.
         ThreadPoolExecutor background = (ThreadPoolExecutor) Executors.newFixedThreadPool(
@@ -300,12 +313,7 @@ final class Node {
                 }));
         // A thread that started on demand could inherit the low priority of a replica that is catching up.
         background.prestartAllCoreThreads();
-        return new LocalStorageEngine(
-                StorageConfiguration.createDefault(directory.resolve("storage-spill"), memory.storageBytes()),
-                Disk.LOCAL,
-                objectStore,
-                Clock.SYSTEM,
-                background);
+        return background;
     }
 
     private void startListeners(

@@ -1,6 +1,5 @@
 package io.livemirror.server.node;
 
-import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.server.config.MemoryLayout;
 import io.livemirror.storage.memory.HeapPages;
 import java.io.File;
@@ -25,16 +24,17 @@ public final class NodeLauncher {
     public static List<String> buildCommand(Path configFile, long memoryBytes, boolean stopsWithCaller)
             throws IOException {
         MemoryLayout memory = MemoryLayout.divide(memoryBytes);
+        long initialHeapBytes = memory.getInitialHeapBytes();
         Path home = Path.of(System.getProperty("livemirror.home"));
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 formatConfigOption(configFile),
                 "@" + home.resolve("bin/jvm.options"),
                 "@" + home.resolve("bin/node.options"),
-                "-Xms" + (HeapPages.computeInitialBytes(memory.heapBytes()) >> 20) + "m",
-                "-XX:-ZUncommit",
+                "-Xms" + (initialHeapBytes >> 20) + "m",
                 "-Xmx" + (memory.heapBytes() >> 20) + "m",
-                "-XX:SoftMaxHeapSize=" + (long) (HeapGuard.MAX_USED_FRACTION * (memory.heapBytes() >> 20)) + "m",
+                "-XX:SoftMaxHeapSize=" + (HeapSizer.computeSoftLimitBytes(initialHeapBytes) >> 20) + "m",
+                HeapPages.usesHugePages(initialHeapBytes) ? "-XX:-AlwaysPreTouch" : "-XX:+AlwaysPreTouch",
                 "-XX:MaxDirectMemorySize=" + ((memory.networkBytes() + memory.storageBytes()) >> 20) + "m"));
         if (stopsWithCaller) {
             command.add(

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Allocates the memory of a large Java heap in huge pages, on all cores. ZGC keeps its heap in a shared memory file, which it
- * would allocate on one thread. For such a file, Linux by default ignores {@code -XX:+UseTransparentHugePages} but honors an
+ * Allocates a large initial Java heap in huge pages, on all cores. ZGC keeps its heap in a shared memory file, which it
+ * would fill with small pages. For such a file, Linux by default ignores {@code -XX:+UseTransparentHugePages} but honors an
  * explicit collapse. See journal/decisions/replay-cost.md and journal/decisions/rejoin.md.
  */
 public final class HeapPages {
@@ -26,21 +26,18 @@ public final class HeapPages {
     /** Each call waits for every processor, and ends at the first huge page that it cannot allocate. */
     private static final long CHUNK_BYTES = 64 << 20;
     /** A node with a smaller heap is not limited by replay, and is often one of many that start on one machine. */
-    private static final long MIN_HEAP_BYTES = 2000L << 20;
-
-    private static final long INITIAL_HEAP_BYTES = 64 << 20;
+    private static final long MIN_INITIAL_HEAP_BYTES = 1100L << 20;
 
     private HeapPages() {}
 
-    /** Returns how much of a heap the JVM should commit by itself when it starts. */
-    public static long computeInitialBytes(long heapBytes) {
-        return heapBytes >= MIN_HEAP_BYTES && Files.isDirectory(DESCRIPTOR_DIRECTORY) ? INITIAL_HEAP_BYTES : heapBytes;
+    /** Returns whether {@link #allocateHeap} touches an initial heap of this size, so that the JVM need not. */
+    public static boolean usesHugePages(long initialHeapBytes) {
+        return initialHeapBytes >= MIN_INITIAL_HEAP_BYTES && Files.isDirectory(DESCRIPTOR_DIRECTORY);
     }
 
-    /** Allocates the whole heap file, so that growing the heap only maps it. With another collector or system, nothing happens. */
+    /** Moves the initial heap to huge pages. With another collector or system, nothing happens. */
     public static void allocateHeap() {
-        long heapBytes = Runtime.getRuntime().maxMemory();
-        if (computeInitialBytes(heapBytes) == heapBytes) {
+        if (!usesHugePages(Runtime.getRuntime().totalMemory())) {
             return;
         }
         try (Stream<Path> descriptors = Files.list(DESCRIPTOR_DIRECTORY)) {

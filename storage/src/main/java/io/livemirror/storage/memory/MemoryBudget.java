@@ -3,6 +3,7 @@ package io.livemirror.storage.memory;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.memory.HeapShare;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** The memory that all stores of a node share. Thread-safe. */
 public final class MemoryBudget implements AutoCloseable {
@@ -26,6 +27,7 @@ public final class MemoryBudget implements AutoCloseable {
     private static final double HIGH_FRACTION = 0.85;
 
     private static final long MAX_RESERVE_BYTES = 64 << 20;
+    private static final int MAX_RELEASE_FAILURE_COUNT = 16;
 
     private final long limitBytes;
     private final long bufferHeapLimitBytes;
@@ -41,6 +43,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final MemoryAccount historyAccount;
     private final MemoryAccount recordAccount;
     private final MemoryAccount retiredAccount;
+    private volatile LongSupplier nativeLimit;
 
     /** How much of the budget is in use. Each level adds to the responses of the previous one. */
     public enum Pressure {
@@ -63,6 +66,12 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     public MemoryBudget(long limitBytes, MetadataBudget metadata, Executor background) {
+        this(limitBytes, limitBytes, metadata, background);
+    }
+
+    /** {@code limitBytes} is always available. {@link #setNativeLimit} can give the buffer pool more, up to {@code maxNativeBytes}. */
+    public MemoryBudget(long limitBytes, long maxNativeBytes, MetadataBudget metadata, Executor background) {
+        nativeLimit = () -> limitBytes;
         this.metadata = metadata;
         this.limitBytes = limitBytes;
         bufferHeapLimitBytes = Math.min(limitBytes / BUFFER_HEAP_LIMIT_DIVISOR, HeapShare.WRITE_BUFFERS.getBytes());
@@ -76,7 +85,7 @@ public final class MemoryBudget implements AutoCloseable {
         retiredAccount = new MemoryAccount(pages);
         retiredLimitBytes = Math.min(2 * limitBytes, Runtime.getRuntime().maxMemory()) / RETIRED_LIMIT_DIVISOR;
         symbols = new SymbolBudget(retiredLimitBytes / SYMBOL_LIMIT_DIVISOR);
-        bufferPool = new BufferPool(limitBytes, this::computeBufferPoolBytes);
+        bufferPool = new BufferPool(maxNativeBytes, this::computeBufferPoolBytes);
     }
 
     public MetadataBudget getMetadataBudget() {
@@ -184,10 +193,31 @@ public final class MemoryBudget implements AutoCloseable {
         return bufferPool;
     }
 
+    /** Sets the source of the native memory that storage may use at the moment. After it falls, the caller calls {@link #releaseExcess}. */
+    public void setNativeLimit(LongSupplier limitSupplier) {
+        nativeLimit = limitSupplier;
+    }
+
+    public long getNativeBytes() {
+        return getReplayBytes() + bufferPool.getUsedBytes();
+    }
+
+    private long getReplayBytes() {
+        return bufferAccount.getUsedBytes() + indexAccount.getUsedBytes() + pages.getFreeBytes();
+    }
+
     /** The buffer pool has the memory that write buffers and hash tables do not use. */
     private long computeBufferPoolBytes() {
-        long takenBytes = bufferAccount.getUsedBytes() + indexAccount.getUsedBytes() + pages.getFreeBytes();
-        return (long) Math.max(POOLED_SHARE * limitBytes - takenBytes, (POOLED_SHARE - ACCOUNTED_SHARE) * limitBytes);
+        double pooledBytes = nativeLimit.getAsLong() - (1 - POOLED_SHARE) * limitBytes;
+        return (long) Math.max(pooledBytes - getReplayBytes(), (POOLED_SHARE - ACCOUNTED_SHARE) * limitBytes);
+    }
+
+    /** Shrinks the buffer pool to its capacity, as far as its pinned buffers allow. */
+    public void releaseExcess() {
+        for (int failureCount = 0;
+                failureCount < MAX_RELEASE_FAILURE_COUNT && bufferPool.getUsedBytes() > bufferPool.getCapacityBytes(); ) {
+            failureCount = bufferPool.releaseExcess() ? 0 : failureCount + 1;
+        }
     }
 
     /** Takes one short step of moving memory to whichever of the write buffers and the buffer pool lacks it. */

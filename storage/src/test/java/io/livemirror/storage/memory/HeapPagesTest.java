@@ -22,7 +22,7 @@ class HeapPagesTest {
     }
 
     @Test
-    void jvmCommitsASmallHeapWhole() {
-        assertThat(HeapPages.computeInitialBytes(1 << 30)).isEqualTo(1 << 30);
+    void smallHeapUsesNoHugePages() {
+        assertThat(HeapPages.usesHugePages(1 << 30)).isFalse();
     }
 }
