@@ -1,14 +1,12 @@
 package io.livemirror.system;
 
+import io.livemirror.core.memory.ResidentMemory;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.system.StatusMessage.NodeHealth;
 import io.livemirror.system.StatusMessage.Report;
 import io.livemirror.system.StatusMessage.Request;
 import io.livemirror.system.StatusMessage.Topic;
-import io.livemirror.core.memory.ResidentMemory;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

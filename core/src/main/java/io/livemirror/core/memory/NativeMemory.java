@@ -71,6 +71,11 @@ public final class NativeMemory {
         UnsafeApi.putByte(address, value);
     }
 
+    /** The ranges may overlap. */
+    public static void copyBytes(long sourceAddress, long targetAddress, long byteCount) {
+        UnsafeApi.copyMemory(sourceAddress, targetAddress, byteCount);
+    }
+
     /** Applies {@code advice} to the pages that contain the range. The kernel may refuse it, which is harmless. */
     public static void adviseRange(long address, long byteCount, Advice advice) {
         long pageAddress = address & -UnsafeApi.pageSize();

@@ -31,7 +31,8 @@ final class HeapSizer {
             survivorBytes += generation.getCollectionUsage().getUsed();
         }
         long nextTargetBytes = Math.min(
-                layout.computeHeapTargetBytes(survivorBytes), Runtime.getRuntime().maxMemory());
+                layout.computeHeapTargetBytes(survivorBytes),
+                Runtime.getRuntime().maxMemory());
         if (nextTargetBytes != targetBytes) {
             options.setVMOption("SoftMaxHeapSize", Long.toString(computeSoftLimitBytes(nextTargetBytes)));
             targetBytes = nextTargetBytes;

@@ -53,15 +53,16 @@ final class MemoryBalancer implements AutoCloseable {
     }
 
     static MemoryBalancer start(MemoryLayout layout, MemoryBudget storage, MemoryPool queries) {
-        MemoryBalancer balancer = new MemoryBalancer(layout, storage, queries, new HeapSizer(layout)::resizeHeap, () -> {
-            ResidentMemory resident = ResidentMemory.readProcess();
-            return resident != null
-                    ? resident.privateBytes()
-                    : MemoryLayout.JVM_BASE_BYTES
-                            + layout.networkBytes()
-                            + storage.getNativeBytes()
-                            + queries.getReservedBytes();
-        });
+        MemoryBalancer balancer =
+                new MemoryBalancer(layout, storage, queries, new HeapSizer(layout)::resizeHeap, () -> {
+                    ResidentMemory resident = ResidentMemory.readProcess();
+                    return resident != null
+                            ? resident.privateBytes()
+                            : MemoryLayout.JVM_BASE_BYTES
+                                    + layout.networkBytes()
+                                    + storage.getNativeBytes()
+                                    + queries.getReservedBytes();
+                });
         Thread.ofPlatform().name("memory-balancer").daemon().start(balancer::runLoop);
         return balancer;
     }

@@ -55,6 +55,8 @@ import io.livemirror.session.SqlService;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.engine.LocalStorageEngine;
+import io.livemirror.storage.memory.MemoryBudget;
+import io.livemirror.storage.memory.MetadataBudget;
 import io.livemirror.system.NodeResources;
 import io.livemirror.system.SqlEnvironment;
 import java.io.IOException;
@@ -63,8 +65,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
-import io.livemirror.storage.memory.MemoryBudget;
-import io.livemirror.storage.memory.MetadataBudget;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
@@ -186,7 +186,8 @@ final class Node {
                 host.getWatermarks(),
                 host,
                 host.getPins()));
-        addService(MemoryBalancer.start(memory, storageBudget, queries.getMemoryPool().getNativePool()));
+        addService(MemoryBalancer.start(
+                memory, storageBudget, queries.getMemoryPool().getNativePool()));
         ConnectorHost connectors = addService(ConnectorHost.start(
                 config.node().id(),
                 new ConnectorServices(catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool"))));

@@ -37,6 +37,7 @@ public final class RecentKeyTable implements AutoCloseable {
     private int pageCount;
     private long coveredEndRowId;
     private int shrinkCursor;
+    private int relocationCursor;
     /** The removals since the last sweep began. */
     private long removedCount;
 
@@ -206,6 +207,19 @@ public final class RecentKeyTable implements AutoCloseable {
             }
         }
         return shrinkCursor < addresses.length;
+    }
+
+    /** Moves those of the next {@code maxPageCount} pages that keep free memory from being released, as after a bulk load. */
+    public void relocatePages(int maxPageCount) {
+        for (int visitedCount = 0;
+                visitedCount < Math.min(maxPageCount, pageCount)
+                        && bucketCount == MAX_BUCKET_COUNT
+                        && account.isFragmented();
+                visitedCount++) {
+            int pageIndex = getPageIndex(relocationCursor % addresses.length);
+            relocationCursor = pageIndex + (1 << spanShifts[pageIndex]);
+            Arrays.fill(addresses, pageIndex, relocationCursor, account.relocatePage(addresses[pageIndex]));
+        }
     }
 
     private void shrinkOnlyPage() {

@@ -149,6 +149,7 @@ final class TableMaintenance {
             rowCopySlot.submitRewrite(rowCopyTask);
         }
         RecentKeyTable recentKeys = table.getRecentKeys();
+        recentKeys.relocatePages(SHRINK_STEP_PAGE_COUNT);
         boolean isOversized =
                 recentKeys.getByteSize() > (long) MAX_HASH_BYTES_PER_RUN_ROW * configuration.indexRunRowCount();
         return (isOversized || pressure.isAtLeast(Pressure.MEDIUM)) && recentKeys.shrinkPages(SHRINK_STEP_PAGE_COUNT);

@@ -30,6 +30,16 @@ public final class MemoryAccount {
         usedBytes.addAndGet(-byteCount);
     }
 
+    /** Returns whether {@link #relocatePage} can free memory for the buffer pool. */
+    public boolean isFragmented() {
+        return pages.hasSurplusPages();
+    }
+
+    /** May move an allocation of {@link #PAGE_BYTES} that no other thread reads. Returns its address. */
+    public long relocatePage(long address) {
+        return pages.relocatePage(address);
+    }
+
     /** Counts heap memory, or stops counting it if {@code byteCount} is negative. */
     public void addHeapBytes(long byteCount) {
         usedBytes.addAndGet(byteCount);

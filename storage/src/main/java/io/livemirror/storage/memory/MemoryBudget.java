@@ -215,7 +215,8 @@ public final class MemoryBudget implements AutoCloseable {
     /** Shrinks the buffer pool to its capacity, as far as its pinned buffers allow. */
     public void releaseExcess() {
         for (int failureCount = 0;
-                failureCount < MAX_RELEASE_FAILURE_COUNT && bufferPool.getUsedBytes() > bufferPool.getCapacityBytes(); ) {
+                failureCount < MAX_RELEASE_FAILURE_COUNT
+                        && bufferPool.getUsedBytes() > bufferPool.getCapacityBytes(); ) {
             failureCount = bufferPool.releaseExcess() ? 0 : failureCount + 1;
         }
     }
@@ -223,7 +224,7 @@ public final class MemoryBudget implements AutoCloseable {
     /** Takes one short step of moving memory to whichever of the write buffers and the buffer pool lacks it. */
     public void balancePools() {
         bufferPool.releaseExcess();
-        if (bufferPool.isEvicting(BufferPool.Region.COLUMNS) || bufferPool.isEvicting(BufferPool.Region.INDEX)) {
+        if (getNativeBytes() > ACCOUNTED_SHARE * nativeLimit.getAsLong()) {
             pages.releaseEmptySlab();
         }
     }

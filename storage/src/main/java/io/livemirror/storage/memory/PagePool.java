@@ -63,15 +63,37 @@ final class PagePool implements AutoCloseable {
 
     /** A hash table rebuilds a page by freeing and allocating it, and the same page is still in the processor's cache. */
     private int choosePageIndex() {
-        long usedPageCount = (long) slabCount * SLAB_PAGE_COUNT - getFreeBytes() / PAGE_BYTES;
-        return freePages.get(lastFreedIndex) && lastFreedIndex <= usedPageCount + usedPageCount / 4
+        return freePages.get(lastFreedIndex) && isInCompactRange(lastFreedIndex)
                 ? lastFreedIndex
                 : freePages.nextSetBit(0);
     }
 
-    synchronized void freePage(long page) {
-        lastFreedIndex = (int) (pageIndexesByAddress.get(page & -NativeMemory.HUGE_PAGE_BYTES)
+    private boolean isInCompactRange(int pageIndex) {
+        long usedPageCount = (long) slabCount * SLAB_PAGE_COUNT - getFreeBytes() / PAGE_BYTES;
+        return pageIndex <= usedPageCount + reserveBytes / PAGE_BYTES;
+    }
+
+    /** Returns the new address of a page that has kept one of the last slabs from becoming empty, or else {@code page}. */
+    long relocatePage(long page) {
+        synchronized (this) {
+            int pageIndex = getPageIndex(page);
+            if (isInCompactRange(pageIndex) || freePages.previousSetBit(pageIndex) < 0) {
+                return page;
+            }
+        }
+        long newPage = allocatePage();
+        NativeMemory.copyBytes(page, newPage, PAGE_BYTES);
+        freePage(page);
+        return newPage;
+    }
+
+    private int getPageIndex(long page) {
+        return (int) (pageIndexesByAddress.get(page & -NativeMemory.HUGE_PAGE_BYTES)
                 + page % NativeMemory.HUGE_PAGE_BYTES / PAGE_BYTES);
+    }
+
+    synchronized void freePage(long page) {
+        lastFreedIndex = getPageIndex(page);
         freePages.set(lastFreedIndex);
         freeBytes.addAndGet(PAGE_BYTES);
         if (isSlabEmpty(lastFreedIndex / SLAB_PAGE_COUNT)) {
@@ -83,11 +105,14 @@ final class PagePool implements AutoCloseable {
         return freeBytes.get();
     }
 
-    /** Gives one empty slab back to the system, if that leaves enough free pages for the buffers between two flushes. */
+    /** Returns whether releasing a slab would leave enough free pages for the buffers between two flushes. */
+    boolean hasSurplusPages() {
+        return getFreeBytes() >= KEPT_RESERVE_FACTOR * reserveBytes + SLAB_BYTES;
+    }
+
+    /** Gives one empty slab back to the system, if the pool {@linkplain #hasSurplusPages has surplus pages}. */
     void releaseEmptySlab() {
-        long allocation = mayHaveEmptySlab && getFreeBytes() >= KEPT_RESERVE_FACTOR * reserveBytes + SLAB_BYTES
-                ? removeEmptySlab()
-                : 0;
+        long allocation = mayHaveEmptySlab && hasSurplusPages() ? removeEmptySlab() : 0;
         if (allocation != 0) {
             NativeMemory.releasePages(alignSlab(allocation), SLAB_BYTES);
             NativeMemory.freeBytes(allocation);

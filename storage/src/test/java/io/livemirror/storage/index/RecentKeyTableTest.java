@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.storage.memory.MemoryAccount;
 import io.livemirror.storage.memory.MemoryBudget;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +87,29 @@ class RecentKeyTableTest {
         }
 
         assertThat(table.getByteSize()).isEqualTo(MemoryAccount.PAGE_BYTES);
+    }
+
+    @Test
+    void relocationKeepsAllEntriesAndLetsTheLastSlabsBecomeEmpty() {
+        budget.setNativeLimit(() -> 0);
+        MemoryAccount buffers = budget.getBufferAccount();
+        List<Long> bufferPages = new ArrayList<>();
+        for (long code = 0; code < KEY_COUNT; code++) {
+            table.putEntry(code, code, RecentKeyTable.NO_ROW);
+            if (code % 100 == 0) {
+                bufferPages.add(buffers.allocateBytes(MemoryAccount.PAGE_BYTES));
+            }
+        }
+        bufferPages.forEach(page -> buffers.freeBytes(page, MemoryAccount.PAGE_BYTES));
+        IntStream.range(0, 100).forEach(_ -> budget.balancePools());
+        assertThat(buffers.isFragmented()).isTrue();
+
+        table.relocatePages(Integer.MAX_VALUE);
+        IntStream.range(0, 100).forEach(_ -> budget.balancePools());
+
+        assertThat(buffers.isFragmented()).isFalse();
+        assertThat(IntStream.range(0, KEY_COUNT).filter(code -> table.findRowId(code, 0) != code))
+                .isEmpty();
     }
 
     @Test
