@@ -214,7 +214,7 @@ final class NodeMetrics {
         }
         addGauge(
                 "buffer.pool.capacity.bytes",
-                "The memory that all other users leave to the buffer pool",
+                "The storage memory that write buffers and recent keys leave to the buffer pool",
                 Tags.empty(),
                 pool.getCapacityBytes());
         addCounter(
