@@ -1,6 +1,7 @@
 package io.livemirror.core.file;
 
 import io.livemirror.core.Checksums;
+import io.livemirror.core.encoding.BitPacking;
 import io.livemirror.core.encoding.BlockEncoder;
 import io.livemirror.core.encoding.BlockEncoder.EncodedBlock;
 import io.livemirror.core.encoding.ColumnStatistics;
@@ -34,13 +35,14 @@ public final class DataFileWriter {
     private static final int OUTPUT_BUFFER_SIZE = 1 << 17;
     private static final int SMALL_OUTPUT_BUFFER_SIZE = 1 << 13;
     private static final int MAX_SMALL_ROW_COUNT = 256;
-    /** Blocks start on a cache line, so that no vector load spans two. */
+    /** Plain blocks start on a cache line, so that they stay where a read has put them. */
     private static final int ALIGNMENT = 64;
 
     private static final byte[] ZEROS = new byte[ALIGNMENT];
 
     private final OutputStream output;
     private final int rowCount;
+    private final boolean packsBits;
     private final @Nullable Map<Integer, SymbolTable> symbolsByColumnId;
     private final List<ByteBuffer> columnEntries = new ArrayList<>();
     private final Map<Integer, Extent> sections = new TreeMap<>();
@@ -51,11 +53,19 @@ public final class DataFileWriter {
 
     /** Creates a writer of {@code rowCount} rows. It never closes {@code output}. */
     public DataFileWriter(OutputStream output, int rowCount) {
-        this(output, rowCount, new HashMap<>());
+        this(output, rowCount, new HashMap<>(), true);
     }
 
-    /** Like the above, but prefers the symbols of the table's earlier files, and adds its own to {@code symbolsByColumnId}. If that is null, it compresses nothing. */
-    public DataFileWriter(OutputStream output, int rowCount, @Nullable Map<Integer, SymbolTable> symbolsByColumnId) {
+    /**
+     * Like the above, but prefers the symbols of the table's earlier files, and adds its own to {@code symbolsByColumnId}. If that is
+     * null, it compresses no text. Without {@code packsBits}, it writes the format of feature level 2.
+     */
+    public DataFileWriter(
+            OutputStream output,
+            int rowCount,
+            @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
+            boolean packsBits) {
+        this.packsBits = packsBits;
         this.symbolsByColumnId = symbolsByColumnId;
         this.output = new BufferedOutputStream(
                 output, rowCount <= MAX_SMALL_ROW_COUNT ? SMALL_OUTPUT_BUFFER_SIZE : OUTPUT_BUFFER_SIZE);
@@ -80,9 +90,6 @@ public final class DataFileWriter {
                 FileFormat.allocateBuffer(EncodedColumn.countBlocks(rowCount) * FileFormat.DIRECTORY_ENTRY_SIZE);
         ColumnStatistics statistics = ColumnStatistics.EMPTY;
         for (List<SliceRange> ranges : splitIntoBlocks(slices)) {
-            int padding = (int) (-position & (ALIGNMENT - 1));
-            output.write(ZEROS, 0, padding);
-            position += padding;
             boolean isLarge = type.getPhysicalType() != PhysicalType.LONG
                     && ranges.stream()
                                     .mapToLong(
@@ -128,7 +135,8 @@ public final class DataFileWriter {
         sections.forEach((sectionId, extent) -> extent.writeTo(footer.putInt(sectionId)));
         ByteBuffer trailer = FileFormat.allocateBuffer(FileFormat.TRAILER_SIZE);
         writeExtent(footer).writeTo(trailer);
-        writeExtent(trailer.putInt(FileFormat.VERSION).putInt(FileFormat.MAGIC));
+        writeExtent(trailer.putInt(packsBits ? FileFormat.VERSION : FileFormat.UNPACKED_VERSION)
+                .putInt(FileFormat.MAGIC));
         output.flush();
         return position;
     }
@@ -175,6 +183,7 @@ public final class DataFileWriter {
                 block.appendLength(range.column.isNull(rowIndex), range.column.getByteLength(rowIndex));
             }
         }
+        alignPosition();
         long start = position;
         CheckedOutputStream checked = new CheckedOutputStream(output, new CRC32C());
         byte[] chunk = new byte[OUTPUT_BUFFER_SIZE];
@@ -188,8 +197,9 @@ public final class DataFileWriter {
             }
         }
         writeSegment(MemorySegment.ofArray(new byte[LargeBytesBlock.PADDING_BYTES]), chunk, checked);
-        FileFormat.writeDirectoryEntry(directory, block.getHeader(), new Extent(start, (int) (position - start), (int)
-                checked.getChecksum().getValue()));
+        FileFormat.writeDirectoryEntry(
+                directory, block.getHeader(), 0, new Extent(start, (int) (position - start), (int)
+                        checked.getChecksum().getValue()));
         return block.getHeader().statistics();
     }
 
@@ -222,8 +232,22 @@ public final class DataFileWriter {
             block = encoder.encodeBlock(buffer.toNarrowVector(), buffer.getRowCount());
         }
         buffer.reset();
-        FileFormat.writeDirectoryEntry(directory, block.header(), writeExtent(block.data(), block.size()));
+        BitPacking packing = packsBits ? BitPacking.findLayout(block.header()) : null;
+        BitPacking.PackedBytes packed = packing == null ? null : packing.tryPackBlock(block.data());
+        if (packed == null) {
+            alignPosition();
+            FileFormat.writeDirectoryEntry(directory, block.header(), 0, writeExtent(block.data(), block.size()));
+        } else {
+            FileFormat.writeDirectoryEntry(
+                    directory, block.header(), packed.bitCount(), writeExtent(packed.data(), packed.data().length));
+        }
         return block.header().statistics();
+    }
+
+    private void alignPosition() throws IOException {
+        int padding = (int) (-position & (ALIGNMENT - 1));
+        output.write(ZEROS, 0, padding);
+        position += padding;
     }
 
     private static ByteBuffer serializeDictionary(@Nullable Dictionary dictionary, @Nullable SymbolTable symbols) {

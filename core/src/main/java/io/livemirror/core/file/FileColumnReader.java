@@ -4,6 +4,7 @@ import io.livemirror.core.Checksums;
 import io.livemirror.core.buffer.BufferAllocation;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
+import io.livemirror.core.encoding.BitPacking;
 import io.livemirror.core.encoding.BlockHeader;
 import io.livemirror.core.encoding.BytesBlock;
 import io.livemirror.core.encoding.ColumnBlock;
@@ -13,10 +14,12 @@ import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.SparseGather;
 import io.livemirror.core.encoding.SymbolTable;
 import io.livemirror.core.encoding.VectorBuffer;
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.file.FileFormat.Extent;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.LocalRange;
 import io.livemirror.core.io.ReadBatch;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
@@ -245,33 +248,39 @@ public final class FileColumnReader implements EncodedColumn {
                 || IoClass.getCurrent() == IoClass.MAINTENANCE) {
             return null;
         }
-        Extent extent = getExtent(blockIndex);
-        if (extent.size() < (long) ValueReader.COST_BYTES * valueCount) {
+        if (getPlainBytes(blockIndex) < (long) ValueReader.COST_BYTES * valueCount) {
             return null;
         }
-        ValueReader values = new ValueReader(column, getBuffers(), pool);
-        ColumnBlock value = values.tryReadValue(blockIndex, extent, readHeader(blockIndex), rowIndex & BLOCK_MASK);
+        ColumnBlock value = createValueReader(blockIndex).tryReadValue(rowIndex & BLOCK_MASK);
         if (value == null) {
             recordChecksums(blockIndex);
         }
         return value;
     }
 
+    private ValueReader createValueReader(int blockIndex) {
+        return new ValueReader(
+                column,
+                getBuffers(),
+                pool,
+                blockIndex,
+                getExtent(blockIndex),
+                readHeader(blockIndex),
+                getBitCount(blockIndex));
+    }
+
     private void recordChecksums(int blockIndex) {
         ColumnBlock whole = getBlock(blockIndex);
-        new ValueReader(column, getBuffers(), pool)
-                .recordChecksums(
-                        blockIndex,
-                        getExtent(blockIndex),
-                        (whole instanceof CompressedBlock compressed ? compressed.codes() : (BytesBlock) whole).data());
+        BytesBlock bytes = whole instanceof CompressedBlock compressed ? compressed.codes() : (BytesBlock) whole;
+        createValueReader(blockIndex).recordChecksums(toStoredForm(blockIndex, bytes.data()));
     }
 
     /** Loads the blocks into the pool. If that is full, it keeps only the checksums of those whose values can be read singly. */
     public void prepareValueReads() {
-        long blockBytes = (column.dictionaryExtent.offset() - column.startOffset) / Math.max(1, column.getBlockCount());
+        long blockBytes = sumPlainBytes(0, column.getBlockCount()) / Math.max(1, column.getBlockCount());
         keepsBlocks = blockBytes <= BufferPool.SMALL_BUFFER_BYTES || !pool.isEvicting(BufferPool.Region.COLUMNS);
         for (int blockIndex = 0; blockIndex < column.getBlockCount(); blockIndex++) {
-            int byteCount = getExtent(blockIndex).size();
+            int byteCount = getPlainBytes(blockIndex);
             if (keepsBlocks && byteCount <= pool.getMaxPooledBytes()) {
                 getBlock(blockIndex);
             } else if (byteCount >= ValueReader.COST_BYTES && byteCount <= pool.getMaxPooledBytes()) {
@@ -321,21 +330,22 @@ public final class FileColumnReader implements EncodedColumn {
     }
 
     private ColumnBlock pinBlock(int blockIndex) {
-        MemorySegment entries = getDirectory();
-        Extent extent = FileFormat.readBlockExtent(entries, blockIndex);
         BlockHeader header = readHeader(blockIndex);
+        int plainBytes = getBitCount(blockIndex) == 0
+                ? getExtent(blockIndex).size()
+                : getPacking(blockIndex, header).plainBytes();
         if (blockIndex != lastIndex) {
             readBlockCount++;
             sequentialBlockCount = blockIndex == lastIndex + 1 ? sequentialBlockCount + 1 : 0;
         }
         long address = getBuffers().tryPin(blockIndex, !isInLastRead(blockIndex));
         if (address == 0) {
-            address = loadBlocks(blockIndex, extent);
+            address = loadBlocks(blockIndex, getExtent(blockIndex));
         }
         lastIndex = blockIndex;
         try {
             return header.openBlock(
-                    NativeMemory.getSegment(address, extent.size()), column.dictionarySupplier, column.symbolSupplier);
+                    NativeMemory.getSegment(address, plainBytes), column.dictionarySupplier, column.symbolSupplier);
         } catch (RuntimeException | Error e) {
             getBuffers().releasePin(blockIndex);
             throw e;
@@ -361,12 +371,15 @@ public final class FileColumnReader implements EncodedColumn {
             column.file.file().startReadAhead(extent.offset(), column.dictionaryExtent.offset());
         }
         // A disk is faster with larger requests.
-        long maxBytes = Math.min(hasReadDisk ? 2 * readBytes : readBytes, pool.getMaxPooledBytes());
-        long maxEndOffset = extent.offset() + (isSequential ? maxBytes : 0);
+        long maxBytes =
+                Math.min(hasReadDisk ? 2 * readBytes : readBytes, pool.getMaxPooledBytes()) - BufferTable.ALIGNMENT;
+        long plainBytes = getPlainBytes(blockIndex);
         int endIndex = blockIndex + 1;
-        while (endIndex < column.getBlockCount()
-                && isAbsent(endIndex)
-                && getExtent(endIndex).getEndOffset() <= maxEndOffset) {
+        while (isSequential && endIndex < column.getBlockCount() && isAbsent(endIndex)) {
+            plainBytes = alignOffset(plainBytes) + getPlainBytes(endIndex);
+            if (plainBytes > maxBytes) {
+                break;
+            }
             endIndex++;
         }
         loadedStartIndex = blockIndex;
@@ -398,13 +411,18 @@ public final class FileColumnReader implements EncodedColumn {
         }
         // A thread that waits for I/O holds no memory of the pool.
         hasWaited |= column.file.loadRange(extent.offset(), endOffset);
-        try (BufferAllocation allocation = pool.allocateBytes(region, endOffset - extent.offset())) {
-            MemorySegment memory = allocation.getMemory();
-            if (!column.file.tryRead(extent.offset(), memory, () -> startsWithExtent(memory, extent))) {
+        long plainBytes = sumPlainBytes(index, endIndex);
+        long storedBytes = endOffset - extent.offset();
+        // Blocks are unpacked in place. No stored one may end before its plain form, also if padding follows it in the
+        // file.
+        long storedOffset = plainBytes == storedBytes ? 0 : plainBytes - storedBytes + BufferTable.ALIGNMENT;
+        try (BufferAllocation allocation = pool.allocateBytes(region, storedOffset + storedBytes)) {
+            MemorySegment stored = allocation.getMemory().asSlice(storedOffset, storedBytes);
+            if (!column.file.tryRead(extent.offset(), stored, () -> startsWithExtent(stored, extent))) {
                 throw column.file.createChecksumError(
                         extent.offset(), extent.size(), extent.checksum(), column.describeSlot(index));
             }
-            return publishSlots(allocation, index, endIndex, extent);
+            return publishSlots(allocation, index, endIndex, stored);
         }
     }
 
@@ -414,9 +432,8 @@ public final class FileColumnReader implements EncodedColumn {
         ReadBatch batch = new ReadBatch();
         batch.addRead(range, content -> {
             if (startsWithExtent(content, extent)) {
-                try (BufferAllocation allocation = pool.allocateBytes(region, content.byteSize())) {
-                    allocation.getMemory().copyFrom(content);
-                    address[0] = publishSlots(allocation, index, endIndex, extent);
+                try (BufferAllocation allocation = pool.allocateBytes(region, sumPlainBytes(index, endIndex))) {
+                    address[0] = publishSlots(allocation, index, endIndex, content);
                 }
             }
         });
@@ -430,16 +447,87 @@ public final class FileColumnReader implements EncodedColumn {
     }
 
     /** Publishes the first slot, which has been verified, and those of the others that have their checksums. */
-    private long publishSlots(BufferAllocation allocation, int index, int endIndex, Extent extent) {
-        MemorySegment memory = allocation.getMemory();
+    private long publishSlots(BufferAllocation allocation, int index, int endIndex, MemorySegment stored) {
+        Extent extent = getExtent(index);
+        MemorySegment first = allocation.getMemory().asSlice(0, getPlainBytes(index));
+        writePlainForm(index, stored.asSlice(0, extent.size()), first);
+        long endOffset = first.byteSize();
         for (int nextIndex = index + 1; nextIndex < endIndex; nextIndex++) {
             Extent next = getExtent(nextIndex);
-            MemorySegment buffer = memory.asSlice(next.offset() - extent.offset(), next.size());
-            if (startsWithExtent(buffer, next)) {
+            MemorySegment content = stored.asSlice(next.offset() - extent.offset(), next.size());
+            MemorySegment buffer = allocation.getMemory().asSlice(alignOffset(endOffset), getPlainBytes(nextIndex));
+            endOffset = alignOffset(endOffset) + buffer.byteSize();
+            if (startsWithExtent(content, next)) {
+                writePlainForm(nextIndex, content, buffer);
                 allocation.publishBuffer(getBuffers(), nextIndex, buffer);
             }
         }
-        return allocation.publishAndPin(getBuffers(), index, memory.asSlice(0, extent.size()));
+        return allocation.publishAndPin(getBuffers(), index, first);
+    }
+
+    private void writePlainForm(int index, MemorySegment stored, MemorySegment plain) {
+        int bitCount = getBitCount(index);
+        if (bitCount != 0) {
+            BitPacking packing = getPacking(index, readHeader(index));
+            if (!packing.isValidSize(bitCount, stored.byteSize())) {
+                throw createPackingError(index);
+            }
+            packing.unpackBlock(stored, bitCount, plain);
+        } else if (stored.address() != plain.address()) {
+            plain.copyFrom(stored);
+        }
+    }
+
+    /** Returns the bytes that the file has for a slot whose buffer is {@code plain}. */
+    private MemorySegment toStoredForm(int index, MemorySegment plain) {
+        if (getBitCount(index) == 0) {
+            return plain;
+        }
+        BitPacking.PackedBytes packed = getPacking(index, readHeader(index)).tryPackBlock(plain.toArray(Layouts.BYTE));
+        if (packed == null
+                || Checksums.computeChecksum(packed.data(), 0, packed.data().length)
+                        != getExtent(index).checksum()) {
+            throw createPackingError(index);
+        }
+        return MemorySegment.ofArray(packed.data());
+    }
+
+    private BitPacking getPacking(int blockIndex, BlockHeader header) {
+        BitPacking packing = BitPacking.findLayout(header);
+        if (packing == null) {
+            throw createPackingError(blockIndex);
+        }
+        return packing;
+    }
+
+    private LivemirrorException createPackingError(int blockIndex) {
+        return column.file.createCorruptionError("%s (size=%d) is not a valid block of bitCount=%d"
+                .formatted(
+                        column.describeSlot(blockIndex), getExtent(blockIndex).size(), getBitCount(blockIndex)));
+    }
+
+    private int getBitCount(int index) {
+        return index == column.getBlockCount() ? 0 : FileFormat.readBitCount(getDirectory(), index);
+    }
+
+    /** Returns the size of a slot's buffer. */
+    private int getPlainBytes(int index) {
+        return getBitCount(index) == 0
+                ? getExtent(index).size()
+                : getPacking(index, readHeader(index)).plainBytes();
+    }
+
+    /** Returns the size of an allocation for the buffers of consecutive slots. */
+    private long sumPlainBytes(int startIndex, int endIndex) {
+        long byteCount = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            byteCount = alignOffset(byteCount) + getPlainBytes(index);
+        }
+        return byteCount;
+    }
+
+    private static long alignOffset(long offset) {
+        return (offset + BufferTable.ALIGNMENT - 1) & -BufferTable.ALIGNMENT;
     }
 
     private Extent getExtent(int index) {
@@ -464,9 +552,9 @@ public final class FileColumnReader implements EncodedColumn {
         int blockIndex = rowIndex >>> BLOCK_SHIFT;
         if (isAbsent(blockIndex)) {
             Extent extent = getExtent(blockIndex);
-            ValueReader values = new ValueReader(column, getBuffers(), pool);
-            if (values.hasChecksums(blockIndex, extent)) {
-                values.requestValue(blockIndex, extent, readHeader(blockIndex), rowIndex & BLOCK_MASK, isRepeated);
+            ValueReader values = createValueReader(blockIndex);
+            if (values.hasChecksums()) {
+                values.requestValue(rowIndex & BLOCK_MASK, isRepeated);
             } else if (!isRepeated) {
                 column.file.file().requestRange(extent.offset(), extent.getEndOffset());
             }
@@ -500,11 +588,15 @@ public final class FileColumnReader implements EncodedColumn {
         }
         for (int index = 0; index <= column.getBlockCount(); index++) {
             Extent extent = getExtent(index);
-            long address = getBuffers().tryPin(index, false);
+            boolean overlaps = extent.offset() < position + target.byteSize() && position < extent.getEndOffset();
+            long address = overlaps ? getBuffers().tryPin(index, false) : 0;
             if (address != 0) {
-                DataFile.copyOverlap(
-                        NativeMemory.getSegment(address, extent.size()), extent.offset(), target, position);
-                getBuffers().releasePin(index);
+                try {
+                    MemorySegment plain = NativeMemory.getSegment(address, getPlainBytes(index));
+                    DataFile.copyOverlap(toStoredForm(index, plain), extent.offset(), target, position);
+                } finally {
+                    getBuffers().releasePin(index);
+                }
             }
         }
     }

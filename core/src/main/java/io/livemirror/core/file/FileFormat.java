@@ -15,8 +15,10 @@ final class FileFormat {
     /** "LMDF". */
     static final int MAGIC = 0x46444D4C;
 
-    /** Version 1 is the same, without compressed and numeric blocks. */
-    static final int VERSION = 2;
+    static final int VERSION = 3;
+
+    /** It has no bit-packed blocks, and version 1 has no compressed or numeric ones either. */
+    static final int UNPACKED_VERSION = 2;
 
     static final int EXTENT_SIZE = 16;
     static final int TRAILER_SIZE = EXTENT_SIZE + 2 * Integer.BYTES;
@@ -56,14 +58,14 @@ final class FileFormat {
         return ByteBuffer.allocate(size).order(Layouts.ORDER);
     }
 
-    static void writeDirectoryEntry(ByteBuffer directory, BlockHeader header, Extent extent) {
+    static void writeDirectoryEntry(ByteBuffer directory, BlockHeader header, int bitCount, Extent extent) {
         directory
                 .putLong(header.statistics().minimum())
                 .putLong(header.statistics().maximum());
         extent.writeTo(directory);
         directory.put((byte) header.encoding().ordinal()).put((byte) header.width());
         directory.put((byte) header.prefixLength()).put((byte)
-                (header.statistics().hasNulls() ? 1 : 0));
+                (bitCount << 1 | (header.statistics().hasNulls() ? 1 : 0)));
     }
 
     static ColumnStatistics readBlockStatistics(MemorySegment directory, int blockIndex) {
@@ -71,7 +73,12 @@ final class FileFormat {
         return new ColumnStatistics(
                 directory.get(Layouts.LONG, offset),
                 directory.get(Layouts.LONG, offset + Long.BYTES),
-                directory.get(Layouts.BYTE, offset + ENTRY_FLAGS_OFFSET + 3) != 0);
+                (directory.get(Layouts.BYTE, offset + ENTRY_FLAGS_OFFSET + 3) & 1) != 0);
+    }
+
+    /** Returns the bits per element of a bit-packed block, or 0 if it is stored in its plain form. */
+    static int readBitCount(MemorySegment directory, int blockIndex) {
+        return directory.get(Layouts.INT, (long) blockIndex * DIRECTORY_ENTRY_SIZE + ENTRY_FLAGS_OFFSET) >>> 25;
     }
 
     static BlockHeader readBlockHeader(MemorySegment directory, int blockIndex, int rowCount) {

@@ -4,6 +4,7 @@ import io.livemirror.core.Checksums;
 import io.livemirror.core.buffer.BufferAllocation;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
+import io.livemirror.core.encoding.BitPacking;
 import io.livemirror.core.encoding.BlockHeader;
 import io.livemirror.core.encoding.BytesBlock;
 import io.livemirror.core.encoding.ColumnBlock;
@@ -17,14 +18,25 @@ import io.livemirror.core.vector.BytesVector;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads single values of large blocks of byte strings, when those do not fit the pool. A file has one checksum per block,
  * so the first read takes the whole block, and records a checksum for each of its pages. Later reads take only the pages
  * of the value, and those of the block's offsets unless the pool still has them. The checksums are one buffer per column, in which 0 means unknown.
+ *
+ * @param bitCount the bits per byte of a bit-packed block, or 0
  */
-record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
+record ValueReader(
+        FileColumn column,
+        BufferTable buffers,
+        BufferPool pool,
+        int blockIndex,
+        Extent extent,
+        BlockHeader header,
+        int bitCount) {
     /** Reading a value costs about as much as reading and verifying this much of a block. */
     static final int COST_BYTES = 24 << 10;
 
@@ -34,15 +46,15 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
     private static final ThreadLocal<MemorySegment> READ_BUFFERS =
             ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(READ_BUFFER_BYTES, BufferTable.ALIGNMENT));
 
-    /** Where a value's suffix is in the file. {@code bytes} has the length of the value, and starts with its prefix. */
-    private record Location(long start, byte[] bytes, boolean isNull) {}
+    /** Where a value's suffix is in the plain block. {@code bytes} has the length of the value, and starts with its prefix. */
+    private record Location(long start, byte[] bytes, boolean isNull, long packingParameter) {}
 
-    boolean hasChecksums(int blockIndex, Extent extent) {
-        return findChecksums(blockIndex, extent.offset(), extent.offset() + 1) != null;
+    boolean hasChecksums() {
+        return findChecksums(extent.offset(), extent.offset() + 1) != null;
     }
 
-    /** Records the checksums of the pages of a verified block. */
-    void recordChecksums(int blockIndex, Extent extent, MemorySegment block) {
+    /** Records the checksums of the pages of a verified block, in its stored form. */
+    void recordChecksums(MemorySegment block) {
         long byteCount = getChecksumOffset(column.getBlockCount(), column.dictionaryExtent.offset());
         if (byteCount > pool.getMaxPooledBytes()) {
             return;
@@ -69,14 +81,17 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
 
     /** Returns a block whose only row is that at {@code rowIndex}, or null if the whole block must be read. */
     @Nullable
-    ColumnBlock tryReadValue(int blockIndex, Extent extent, BlockHeader header, int rowIndex) {
-        Location location = tryLocateValue(blockIndex, extent, header, rowIndex);
-        if (location == null
-                || !tryReadRange(
-                        blockIndex,
-                        extent,
-                        location.start,
-                        MemorySegment.ofArray(location.bytes).asSlice(header.prefixLength()))) {
+    ColumnBlock tryReadValue(int rowIndex) {
+        Location location = tryLocateValue(rowIndex);
+        if (location == null) {
+            return null;
+        }
+        MemorySegment suffix = MemorySegment.ofArray(location.bytes).asSlice(header.prefixLength());
+        if (suffix.byteSize() > 0
+                && !tryReadRange(
+                        getStoredStart(location),
+                        getStoredEnd(location),
+                        stored -> copySuffix(location, stored, suffix))) {
             return null;
         }
         byte[] value = location.bytes;
@@ -90,33 +105,57 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
     }
 
     /** Starts reading the block's offsets, or if {@code hasHead}, waits for those and starts reading the value. */
-    void requestValue(int blockIndex, Extent extent, BlockHeader header, int rowIndex, boolean hasHead) {
+    void requestValue(int rowIndex, boolean hasHead) {
         boolean isHeadPooled = BufferTable.getAddress(buffers.readSlot(column.getHeadSlot(blockIndex))) != 0;
-        Location location = hasHead || isHeadPooled ? tryLocateValue(blockIndex, extent, header, rowIndex) : null;
-        long start = location == null ? extent.offset() : location.start;
-        long byteCount = location == null ? getHeadBytes(header) : location.bytes.length - header.prefixLength();
-        if (byteCount > 0) {
-            column.file.file().requestRange(start, start + byteCount);
+        Location location = hasHead || isHeadPooled ? tryLocateValue(rowIndex) : null;
+        long start = location == null ? extent.offset() : getStoredStart(location);
+        long end = location == null ? start + getHeadBytes() : getStoredEnd(location);
+        if (start < end) {
+            column.file.file().requestRange(start, end);
         }
     }
 
-    /** Returns the size of the null bitmap, the offsets and the prefix. */
-    private static long getHeadBytes(BlockHeader header) {
-        return BytesBlock.computePrefixOffset(header.rowCount(), header.width(), header.statistics())
-                + header.prefixLength();
+    /** Returns the size of the null bitmap, the offsets, the prefix and the parameter of the packing. */
+    private long getHeadBytes() {
+        return bitCount != 0
+                ? getPacking().getGroupOffset(0, bitCount)
+                : BytesBlock.computePrefixOffset(header.rowCount(), header.width(), header.statistics())
+                        + header.prefixLength();
     }
 
-    private @Nullable Location tryLocateValue(int blockIndex, Extent extent, BlockHeader header, int rowIndex) {
-        long headBytes = getHeadBytes(header);
+    private BitPacking getPacking() {
+        return Objects.requireNonNull(BitPacking.findLayout(header));
+    }
+
+    private long getStoredStart(Location location) {
+        return extent.offset()
+                + (bitCount == 0 ? location.start : getPacking().findPackedStart((int) location.start, bitCount));
+    }
+
+    private long getStoredEnd(Location location) {
+        long end = location.start + location.bytes.length - header.prefixLength();
+        return extent.offset() + (bitCount == 0 ? end : getPacking().findPackedEnd((int) end, bitCount));
+    }
+
+    private void copySuffix(Location location, MemorySegment stored, MemorySegment suffix) {
+        if (bitCount == 0) {
+            suffix.copyFrom(stored);
+        } else {
+            getPacking().unpackString(stored, bitCount, location.packingParameter, (int) location.start, suffix);
+        }
+    }
+
+    private @Nullable Location tryLocateValue(int rowIndex) {
+        long headBytes = getHeadBytes();
         if (headBytes == 0) {
-            return locateValue(NativeMemory.getSegment(0, 0), extent, header, rowIndex);
+            return locateValue(NativeMemory.getSegment(0, 0), rowIndex);
         }
         int slot = column.getHeadSlot(blockIndex);
         long address = buffers.tryPin(slot, true);
         if (address == 0) {
             // A thread that waits for the disk holds no memory of the pool.
             MemorySegment head = MemorySegment.ofArray(new byte[(int) headBytes]);
-            if (!tryReadRange(blockIndex, extent, extent.offset(), head)) {
+            if (!tryReadRange(extent.offset(), extent.offset() + headBytes, head::copyFrom)) {
                 return null;
             }
             try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.COLUMNS, headBytes)) {
@@ -125,30 +164,28 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
             }
         }
         try {
-            return locateValue(NativeMemory.getSegment(address, headBytes), extent, header, rowIndex);
+            return locateValue(NativeMemory.getSegment(address, headBytes), rowIndex);
         } finally {
             buffers.releasePin(slot);
         }
     }
 
-    private static Location locateValue(MemorySegment headBytes, Extent extent, BlockHeader header, int rowIndex) {
+    private Location locateValue(MemorySegment headBytes, int rowIndex) {
         BytesBlock head = new BytesBlock(
                 headBytes, header.rowCount(), header.width(), header.prefixLength(), header.statistics());
         boolean isNull = head.isNull(rowIndex);
         byte[] bytes = new byte[isNull ? header.prefixLength() : head.getByteLength(rowIndex)];
-        MemorySegment.copy(
-                headBytes, Layouts.BYTE, headBytes.byteSize() - header.prefixLength(), bytes, 0, header.prefixLength());
-        return new Location(extent.offset() + head.getSuffixPosition(rowIndex), bytes, isNull);
+        long prefixEnd = headBytes.byteSize() - (bitCount == 0 ? 0 : Long.BYTES);
+        MemorySegment.copy(headBytes, Layouts.BYTE, prefixEnd - header.prefixLength(), bytes, 0, header.prefixLength());
+        long packingParameter = bitCount == 0 ? 0 : headBytes.get(Layouts.LONG, prefixEnd);
+        return new Location(head.getSuffixPosition(rowIndex), bytes, isNull, packingParameter);
     }
 
     /** Returns false unless each page has its recorded checksum. A read of the whole block then decides whether it is damaged. */
-    private boolean tryReadRange(int blockIndex, Extent extent, long start, MemorySegment target) {
-        if (target.byteSize() == 0) {
-            return true;
-        }
+    private boolean tryReadRange(long start, long end, Consumer<MemorySegment> consumer) {
         long pagesStart = Math.max(extent.offset(), start & -PAGE_BYTES);
-        long pagesEnd = Math.min(extent.getEndOffset(), (start + target.byteSize() + PAGE_BYTES - 1) & -PAGE_BYTES);
-        int[] expected = findChecksums(blockIndex, pagesStart, pagesEnd);
+        long pagesEnd = Math.min(extent.getEndOffset(), (end + PAGE_BYTES - 1) & -PAGE_BYTES);
+        int[] expected = findChecksums(pagesStart, pagesEnd);
         if (expected == null) {
             return false;
         }
@@ -162,7 +199,9 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
         try {
             boolean isIntact = column.file.tryRead(
                     pagesStart, pages, () -> Arrays.equals(computeChecksums(pagesStart, pages), expected));
-            target.copyFrom(pages.asSlice(start - pagesStart, target.byteSize()));
+            if (isIntact) {
+                consumer.accept(pages.asSlice(start - pagesStart, end - start));
+            }
             return isIntact;
         } finally {
             if (isLarge) {
@@ -171,7 +210,7 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
         }
     }
 
-    private int @Nullable [] findChecksums(int blockIndex, long start, long end) {
+    private int @Nullable [] findChecksums(long start, long end) {
         long offset = getChecksumOffset(blockIndex, start);
         long byteCount = getChecksumOffset(blockIndex, end - 1) + Integer.BYTES - offset;
         long address = buffers.tryPin(column.getChecksumSlot(), true);
@@ -189,8 +228,8 @@ record ValueReader(FileColumn column, BufferTable buffers, BufferPool pool) {
     }
 
     /** A page that two blocks share has one checksum for the part of each. */
-    private long getChecksumOffset(int blockIndex, long position) {
-        return (position / PAGE_BYTES - column.startOffset / PAGE_BYTES + blockIndex) * Integer.BYTES;
+    private long getChecksumOffset(int index, long position) {
+        return (position / PAGE_BYTES - column.startOffset / PAGE_BYTES + index) * Integer.BYTES;
     }
 
     private static int[] computeChecksums(long position, MemorySegment content) {

@@ -58,7 +58,6 @@ public final class CheckpointCoordinator {
     private final StoreListener listener;
     private final DeferredChanges deferredChanges;
     private final CommittedCheckpoints committedCheckpoints = new CommittedCheckpoints();
-    private volatile boolean hasFeatureLevel3;
 
     /** Null until the first checkpoint of a term, which cannot extend another uploader's chain. */
     private @Nullable CheckpointChain chain;
@@ -141,11 +140,6 @@ public final class CheckpointCoordinator {
         return committedCheckpoints;
     }
 
-    /** Thread-safe. */
-    public void enableFeatureLevel3() {
-        hasFeatureLevel3 = true;
-    }
-
     static ObjectName parseName(String checkpointName) {
         ObjectName name = ObjectName.parseName(checkpointName);
         if (name == null) {
@@ -198,7 +192,7 @@ public final class CheckpointCoordinator {
                 needsNewBase || chain == null ? new CheckpointChain(source, term) : chain,
                 last == null ? Map.of() : last.movedFilesByTableId,
                 deferredChanges.captureCut(),
-                hasFeatureLevel3 ? committedCheckpoints.capturePredecessors() : null,
+                source.hasFeatureLevel3().get() ? committedCheckpoints.capturePredecessors() : null,
                 listener.describeLogPosition());
         needsNewBase = false;
         isWriting = true;

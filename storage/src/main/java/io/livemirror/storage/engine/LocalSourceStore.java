@@ -252,7 +252,7 @@ final class LocalSourceStore implements SourceStore {
 
     @Override
     public void enableFeatureLevel3() {
-        checkpoints.enableFeatureLevel3();
+        context.hasFeatureLevel3().set(true);
     }
 
     @Override

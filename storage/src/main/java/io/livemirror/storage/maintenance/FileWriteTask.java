@@ -83,7 +83,12 @@ public final class FileWriteTask extends RowGroupReplacement {
             return false;
         }
         try {
-            FileData.writeFile(output, chooseSchema(selections), table.getSymbolsByColumnId(), selections);
+            FileData.writeFile(
+                    output,
+                    chooseSchema(selections),
+                    table.getSymbolsByColumnId(),
+                    context.hasFeatureLevel3().get(),
+                    selections);
         } finally {
             context.budget().getSymbolBudget().recordWrite(table.getSymbolsByColumnId());
         }

@@ -82,6 +82,17 @@ public final class FileData extends RowData implements VerifiedCopy {
             @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
             List<RowSelection> selections)
             throws IOException {
+        writeFile(output, schema, symbolsByColumnId, true, selections);
+    }
+
+    /** Like the above. A file that other nodes read may use {@code packsBits} only at feature level 3. */
+    public static void writeFile(
+            OutputStream output,
+            TableSchema schema,
+            @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
+            boolean packsBits,
+            List<RowSelection> selections)
+            throws IOException {
         long[] rowIds =
                 new long[selections.stream().mapToInt(RowSelection::getRowCount).sum()];
         int rowCount = 0;
@@ -89,10 +100,9 @@ public final class FileData extends RowData implements VerifiedCopy {
             System.arraycopy(selection.getRowIds(), 0, rowIds, rowCount, selection.getRowCount());
             rowCount += selection.getRowCount();
         }
-        writeFile(
-                output,
+        writeColumns(
+                new DataFileWriter(output, rowIds.length, symbolsByColumnId, packsBits),
                 schema,
-                symbolsByColumnId,
                 rowIds,
                 column -> selections.stream()
                         .map(selection -> new ColumnSlice(
@@ -102,7 +112,7 @@ public final class FileData extends RowData implements VerifiedCopy {
                         .toList());
     }
 
-    /** Writes the rows {@code rowIds} as one data file. {@code columnReader} supplies their values. */
+    /** Writes the rows {@code rowIds} as one local data file. {@code columnReader} supplies their values. */
     public static void writeFile(
             OutputStream output,
             TableSchema schema,
@@ -110,7 +120,15 @@ public final class FileData extends RowData implements VerifiedCopy {
             long[] rowIds,
             Function<ColumnSchema, List<ColumnSlice>> columnReader)
             throws IOException {
-        DataFileWriter writer = new DataFileWriter(output, rowIds.length, symbolsByColumnId);
+        writeColumns(new DataFileWriter(output, rowIds.length, symbolsByColumnId, true), schema, rowIds, columnReader);
+    }
+
+    private static void writeColumns(
+            DataFileWriter writer,
+            TableSchema schema,
+            long[] rowIds,
+            Function<ColumnSchema, List<ColumnSlice>> columnReader)
+            throws IOException {
         for (ColumnSchema column : schema.columns()) {
             writer.writeColumn(column.id(), column.type(), columnReader.apply(column));
         }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * What the parts of one source's store share.
  *
  * @param hasFeatureLevel2 whether no replica of release 0.3.0 can read what this store uploads
+ * @param hasFeatureLevel3 the same for release 0.4.0
  */
 public record SourceContext(
         int sourceId,
@@ -19,4 +20,5 @@ public record SourceContext(
         MemoryBudget budget,
         SourceObjects objects,
         SnapshotRegistry snapshots,
-        AtomicBoolean hasFeatureLevel2) {}
+        AtomicBoolean hasFeatureLevel2,
+        AtomicBoolean hasFeatureLevel3) {}

@@ -2,6 +2,7 @@ package io.livemirror.workload.storage;
 
 import com.sun.management.ThreadMXBean;
 import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.WriteCounters;
 import io.livemirror.core.time.Clock;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.protocol.change.ChangeBatch;
@@ -30,7 +31,9 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -47,7 +50,8 @@ public final class ReplayBenchmark implements Clock {
 
     private static final long BATCH_MICROS = Long.getLong("batchMicros", 4_000);
     private static final long HORIZON_GRACE_MICROS = 500_000;
-    private static final long REPORT_MICROS = 10_000_000;
+    private static final long REPORT_MICROS = Long.getLong("reportSeconds", 10) * 1_000_000;
+    private static final long CHECKPOINT_MICROS = Long.getLong("checkpointSeconds", 10) * 1_000_000;
     private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -62,7 +66,7 @@ public final class ReplayBenchmark implements Clock {
     private long decodeNanos;
     private long allocatedBytes;
     private long changeCount;
-    private long writtenBytes;
+    private Map<String, Long> writtenBytesByKind = Map.of();
 
     private ReplayBenchmark(Path directory, int sourceCount, long rowCount) throws IOException {
         engine = new LocalStorageEngine(
@@ -133,11 +137,10 @@ public final class ReplayBenchmark implements Clock {
     }
 
     private void printReport(String label) {
-        long totalWrittenBytes = sumStatistics(table -> table.flushedBytes() + table.rewrittenBytes());
         long liveRowCount = sumStatistics(TableStatistics::liveRowCount);
         System.out.printf(
                 "%s: ns/change: decode %.0f, replay %.0f and maintenance %.0f per replica (%.0f B allocated), background %.0f | step p99.99/max ms:"
-                        + " replay %.1f/%.1f, maintenance %.1f/%.1f | written %.0f B/change | %d M rows, %.0f%% dead, %d groups,"
+                        + " replay %.1f/%.1f, maintenance %.1f/%.1f | written B/change: %s | %d M rows, %.0f%% dead, %d groups,"
                         + " files %.1f and runs %.1f B/row | MB: buffers %d, keys %d, history %d%n",
                 label,
                 decodeNanos / 2.0 / changeCount,
@@ -149,7 +152,7 @@ public final class ReplayBenchmark implements Clock {
                 applyNanos.getMaxValue() / 1e6,
                 workNanos.getValueAtPercentile(99.99) / 1e6,
                 workNanos.getMaxValue() / 1e6,
-                (double) (totalWrittenBytes - writtenBytes) / changeCount,
+                formatWrittenBytes(),
                 liveRowCount / 1_000_000,
                 100.0 * sumStatistics(TableStatistics::deadRowCount) / liveRowCount,
                 sumStatistics(TableStatistics::rowGroupCount),
@@ -164,7 +167,20 @@ public final class ReplayBenchmark implements Clock {
         decodeNanos = 0;
         allocatedBytes = 0;
         changeCount = 0;
-        writtenBytes = totalWrittenBytes;
+        writtenBytesByKind = WriteCounters.getBytesByKind();
+    }
+
+    private String formatWrittenBytes() {
+        StringBuilder text = new StringBuilder();
+        double totalBytes = 0;
+        for (Map.Entry<String, Long> entry : new TreeMap<>(WriteCounters.getBytesByKind()).entrySet()) {
+            double byteCount = entry.getValue() - writtenBytesByKind.getOrDefault(entry.getKey(), 0L);
+            totalBytes += byteCount;
+            if (byteCount / changeCount >= 0.05) {
+                text.append("%s %.1f, ".formatted(entry.getKey(), byteCount / changeCount));
+            }
+        }
+        return text + "total %.1f".formatted(totalBytes / changeCount);
     }
 
     private long sumStatistics(ToLongFunction<TableStatistics> measure) {
@@ -197,9 +213,11 @@ public final class ReplayBenchmark implements Clock {
         Source(Workload workload, int index) throws IOException {
             sourceId = index;
             generator = new SourceGenerator(workload, index);
-            nextCheckpointMicros = REPORT_MICROS * index / workload.sourceCount();
+            nextCheckpointMicros = CHECKPOINT_MICROS * index / workload.sourceCount();
             for (int replica = 0; replica < 2; replica++) {
                 stores.add(engine.openStore(index, null, this));
+                stores.getLast().enableFeatureLevel2();
+                stores.getLast().enableFeatureLevel3();
                 EncodingSink.SCHEMAS.forEach(stores.getLast()::defineTable);
             }
             stores.getFirst().setUploadTerm(1);
@@ -210,7 +228,7 @@ public final class ReplayBenchmark implements Clock {
                 events.remove().run();
             }
             if (elapsedMicros >= nextCheckpointMicros && stores.getFirst().startCheckpoint()) {
-                nextCheckpointMicros += REPORT_MICROS;
+                nextCheckpointMicros += CHECKPOINT_MICROS;
             }
             batches.clear();
             changeCount -= generator.getChangeCount();
