@@ -1,6 +1,6 @@
 package io.livemirror.storage;
 
-import io.livemirror.storage.checkpoint.CommittedCheckpoints;
+import io.livemirror.storage.object.CommittedCheckpoints;
 import io.livemirror.storage.object.ObjectName;
 import java.util.Set;
 

@@ -9,6 +9,7 @@ import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
 import io.livemirror.storage.maintenance.Task;
 import io.livemirror.storage.maintenance.UploaderRole;
+import io.livemirror.storage.object.CommittedCheckpoints;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.UploadTerm;

@@ -5,6 +5,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.maintenance.AdoptionQueue;
 import io.livemirror.storage.maintenance.Announcement;
+import io.livemirror.storage.object.CommittedCheckpoints;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.SourceObjects;

@@ -5,6 +5,7 @@ import io.livemirror.storage.maintenance.FileWriteTask;
 import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.PackWriter;
 import io.livemirror.storage.maintenance.Task;
+import io.livemirror.storage.object.CommittedCheckpoints;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.RangeObject;

@@ -3,6 +3,7 @@ package io.livemirror.storage.checkpoint;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.ObjectEnvelope;
+import io.livemirror.storage.object.CommittedCheckpoints;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.SourceObjects;
 import java.io.IOException;

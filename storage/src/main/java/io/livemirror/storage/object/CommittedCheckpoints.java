@@ -1,6 +1,5 @@
-package io.livemirror.storage.checkpoint;
+package io.livemirror.storage.object;
 
-import io.livemirror.storage.object.ObjectName;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -22,14 +21,14 @@ public final class CommittedCheckpoints {
      *
      * @param firstKnownName earlier manifests were written below feature level 3, and may or may not be committed
      */
-    record Predecessors(ObjectName firstKnownName, List<ObjectName> names) {}
+    public record Predecessors(ObjectName firstKnownName, List<ObjectName> names) {}
 
-    synchronized void recordCommit(ObjectName name) {
+    public synchronized void recordCommit(ObjectName name) {
         names.add(name);
     }
 
     /** Replaces the names before the committed manifest {@code name} with its {@code predecessors}, which are null below feature level 3. */
-    synchronized void recordManifest(ObjectName name, @Nullable Predecessors predecessors) {
+    public synchronized void recordManifest(ObjectName name, @Nullable Predecessors predecessors) {
         names.headSet(name).clear();
         names.add(name);
         firstKnownName = name;
@@ -40,21 +39,21 @@ public final class CommittedCheckpoints {
     }
 
     /** Removes the names before {@code endName} that are not in {@code storedNames}, a listing from after its commit. */
-    synchronized void removeDeletedNames(ObjectName endName, Set<ObjectName> storedNames) {
+    public synchronized void removeDeletedNames(ObjectName endName, Set<ObjectName> storedNames) {
         names.headSet(endName).retainAll(storedNames);
     }
 
     /** Returns the predecessors of the next manifest. */
-    synchronized Predecessors capturePredecessors() {
+    public synchronized Predecessors capturePredecessors() {
         return new Predecessors(firstKnownName, List.copyOf(names));
     }
 
-    synchronized boolean mayBeCommitted(ObjectName name) {
+    public synchronized boolean mayBeCommitted(ObjectName name) {
         return names.contains(name) || name.compareTo(firstKnownName) < 0;
     }
 
     /** Returns whether a log entry that this replica has not replayed can still commit {@code name}. */
-    synchronized boolean isPending(ObjectName name) {
+    public synchronized boolean isPending(ObjectName name) {
         return names.ceiling(name) == null;
     }
 }
