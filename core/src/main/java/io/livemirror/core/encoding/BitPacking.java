@@ -116,7 +116,7 @@ public record BitPacking(BlockHeader header, int headBytes, int width, int group
                 maximum = Math.max(maximum, plain[offset] & 0xFF);
             }
             parameter = minimum;
-            maxElement = maximum - minimum;
+            maxElement = (long) maximum - minimum;
         } else {
             long range = header.statistics().maximum() - header.statistics().minimum();
             parameter = range <= 0 ? 1 : computeCommonDivisor(plain, range);
