@@ -8,8 +8,11 @@ import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.UrlCipher;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
+import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.host.SourceHostOptions;
+import io.livemirror.cluster.workspace.TableFileCollector;
+import io.livemirror.cluster.workspace.TableFileStore;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.memory.SpillSpace;
@@ -46,12 +49,16 @@ final class TestServer implements AutoCloseable {
 
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
     final CatalogService catalogService;
+    final TableFileCollector fileCollector;
     private final SqlService sqlService;
     private final int port;
     private final ConnectorHost connectors;
 
     TestServer(Path directory) throws IOException {
-        ObjectStore objectStore = new DirectoryObjectStore(directory.resolve("objects"));
+        this(directory, new DirectoryObjectStore(directory.resolve("objects")));
+    }
+
+    TestServer(Path directory, ObjectStore objectStore) throws IOException {
         catalogService = new CatalogService(objectStore);
         catalogService.update(editor -> editor.putNode(new NodeDefinition(1, "127.0.0.1", 1, 2, 3, 4, "", false)));
         TcpTransport transport =
@@ -82,6 +89,8 @@ final class TestServer implements AutoCloseable {
                 1,
                 new ConnectorServices(catalogService, host, queries, objectStore, cipher, directory.resolve("spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
+        TableFileStore tableFiles = addService(new TableFileStore(1, objectStore, storage.getBufferPool()));
+        fileCollector = addService(new TableFileCollector(tableFiles, catalogService, new PeerCalls(transport)));
         sqlService = addService(new SqlService(new SqlEnvironment(
                 catalogService,
                 propagator,
@@ -90,6 +99,7 @@ final class TestServer implements AutoCloseable {
                 transport,
                 resources,
                 connectors,
+                tableFiles,
                 Clock.SYSTEM,
                 false)));
         port = addListener(new PgwireOptions(ANY_PORT, null, false));

@@ -18,11 +18,10 @@ import org.jspecify.annotations.Nullable;
  * {@link BatchStream}.
  */
 final class CopyEncoder {
-    private static final byte[] BINARY_HEADER =
-            "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
+    static final byte[] BINARY_HEADER = "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
     private static final byte[] END_MARKER = {'\\', '.'};
     /** The escape letters of the control characters from backspace (8) to carriage return (13). */
-    private static final String CONTROL_ESCAPES = "btnvfr";
+    static final String CONTROL_ESCAPES = "btnvfr";
 
     private final CopyOptions options;
     private final RowFormat format;

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The validated options of COPY TO.
+ * The validated options of COPY.
  *
  * @param isAlwaysQuoted by column index, from FORCE_QUOTE
  */
@@ -41,7 +41,7 @@ record CopyOptions(
         Format format = parseFormat(options.getOrDefault("format", "text"));
         for (String name : options.keySet()) {
             if (!format.optionNames.contains(name)) {
-                throw LivemirrorException.createUnsupported("COPY TO option \"" + name + "\" in format " + format);
+                throw LivemirrorException.createUnsupported("COPY option \"" + name + "\" in format " + format);
             }
         }
         if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8|unicode")) {

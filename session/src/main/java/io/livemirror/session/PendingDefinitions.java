@@ -2,16 +2,20 @@ package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.ddl.ReferenceSources;
+import io.livemirror.definition.ddl.RowChange;
 import io.livemirror.definition.ddl.StatementTargets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * The uncommitted DDL of a transaction.
+ * The uncommitted DDL and row changes of a transaction.
  *
  * @param catalog {@code base} with the changes, which only this transaction sees
  * @param targets for each change, the objects that it acted on when its statement ran
@@ -26,18 +30,44 @@ record PendingDefinitions(
         CatalogEditor editor = new CatalogEditor(catalog);
         change.edit().apply(editor, notices);
         List<CatalogChange> allChanges = new ArrayList<>(changes);
-        allChanges.add(change);
         Catalog edited = editor.getCatalog();
+        if (tryCombineRowChange(allChanges, change)) {
+            return new PendingDefinitions(base, edited, allChanges, targets);
+        }
+        allChanges.add(change);
         List<Set<StatementTargets.Target>> allTargets = new ArrayList<>(targets);
         allTargets.add(change.targets().resolveTargets(base, catalog, edited));
         return new PendingDefinitions(base, edited, allChanges, allTargets);
+    }
+
+    /** Keeps a transaction of many small statements from retaining and repeating each. Changes of different tables commute. */
+    private static boolean tryCombineRowChange(List<CatalogChange> changes, CatalogChange change) {
+        if (change.edit() instanceof RowChange next) {
+            for (int index = changes.size() - 1;
+                    index >= 0 && changes.get(index).edit() instanceof RowChange earlier;
+                    index--) {
+                if (earlier.table().storageId().equals(next.table().storageId())) {
+                    RowChange combined = earlier.tryAppend(next);
+                    if (combined != null) {
+                        changes.set(index, new CatalogChange(change.commandTag(), combined));
+                    }
+                    return combined != null;
+                }
+            }
+        }
+        return false;
+    }
+
+    boolean changesRows() {
+        return changes.stream().anyMatch(change -> change.edit() instanceof RowChange);
     }
 
     /** Returns the same changes on another committed catalog, or fails if they conflict with it. */
     PendingDefinitions rebaseChanges(Catalog newBase) {
         if (Math.max(base.definitionVersion(), newBase.definitionVersion())
                         <= Math.min(base.version(), newBase.version())
-                && (base.definitionVersion() > 0 || base.version() == newBase.version())) {
+                && (base.definitionVersion() > 0 || base.version() == newBase.version())
+                && base.getWorkspaces().equals(newBase.getWorkspaces())) {
             return this;
         }
         CatalogEditor editor = new CatalogEditor(newBase);
@@ -65,11 +95,14 @@ record PendingDefinitions(
 
     /** Follows the commit. A statement on rights can repeat one that has failed here, so it covers the earlier versions too. */
     void requireRevocations(SqlService service) {
-        boolean isRepetition = catalog.equals(base)
-                && changes.stream()
-                        .anyMatch(change -> change.commandTag()
-                                .matches("REVOKE|(ALTER|DROP|REVOKE) ROLE|REASSIGN OWNED|ALTER (SCHEMA|VIEW)"));
+        boolean isRepetition = catalog.equals(base) && mayRemoveRights();
         service.environment.propagator().requireRevocations(isRepetition ? 0 : base.version());
+    }
+
+    private boolean mayRemoveRights() {
+        return changes.stream()
+                .anyMatch(change -> change.commandTag()
+                        .matches("REVOKE|(ALTER|DROP|REVOKE) ROLE|REASSIGN OWNED|ALTER (SCHEMA|VIEW)"));
     }
 
     boolean changesSources() {
@@ -82,7 +115,16 @@ record PendingDefinitions(
      * @param isUninterrupted whether they came from one script, with no query or client in between. It is then as if the
      *     script had run after that session's commit, so its names may mean other objects than at first.
      */
-    void commit(SqlService service, boolean isUninterrupted, Consumer<String> warnings) {
+    void commit(SqlService service, SessionTables tables, boolean isUninterrupted, Consumer<String> warnings) {
+        Map<Integer, WritableTable> temporaryTables =
+                new HashMap<>(catalog.getWorkspaces().getTemporaryTables());
+        if (!temporaryTables.equals(tables.getTemporaryTables())
+                && tables.addTemporaryTables(catalog).equals(base)
+                && !mayRemoveRights()) {
+            tables.setTemporaryTables(temporaryTables);
+            return;
+        }
+        Consumer<CatalogEditor> fileEdit = tables.prepareCommit(this);
         if (!isUninterrupted) {
             changes.forEach(change -> change.commitCheck().run());
         }
@@ -90,9 +132,15 @@ record PendingDefinitions(
                 service.environment.catalogService(),
                 editor -> {
                     Catalog before = editor.getCatalog();
+                    editor.updateWorkspaces(workspaces -> workspaces.withTemporaryTables(tables.getTemporaryTables()));
                     repeatChanges(editor, !isUninterrupted);
+                    fileEdit.accept(editor);
+                    temporaryTables.clear();
+                    temporaryTables.putAll(editor.getCatalog().getWorkspaces().getTemporaryTables());
+                    editor.updateWorkspaces(workspaces -> workspaces.withTemporaryTables(Map.of()));
                     ReferenceSources.requireUnchangedViews(before, editor.getCatalog());
                 },
                 warnings);
+        tables.setTemporaryTables(temporaryTables);
     }
 }

@@ -2,6 +2,8 @@ package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.Workspaces;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.cluster.query.QueryResult;
 import io.livemirror.cluster.query.SnapshotOptions;
@@ -33,6 +35,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -51,10 +54,16 @@ final class QueryRunner {
     /** A plan, the catalog in which its names were resolved, and that catalog without the transaction's uncommitted DDL. */
     record Plan(PlannedQuery query, Catalog catalog, Catalog committedCatalog, Privileges privileges) {}
 
+    /** A running query with its plan. */
+    record Execution(Plan plan, RowSource rows) {}
+
     private final SessionState state;
+    private final boolean checksPrivileges;
     private final SessionSnapshots snapshots;
 
-    QueryRunner(SessionState state) {
+    /** Without {@code checksPrivileges}, only the owners of views are checked. That suits internal queries, which show no row. */
+    QueryRunner(SessionState state, boolean checksPrivileges) {
+        this.checksPrivileges = checksPrivileges;
         this.state = state;
         snapshots = new SessionSnapshots(state.service);
     }
@@ -97,16 +106,23 @@ final class QueryRunner {
     /** Starts the statement's query, and returns once its snapshot is chosen. */
     RowSource startQuery(
             PreparedStatement statement, List<Literal> parameters, @Nullable List<Column> expectedColumns) {
+        return startExecution(statement, parameters, expectedColumns).rows;
+    }
+
+    Execution startExecution(
+            PreparedStatement statement, List<Literal> parameters, @Nullable List<Column> expectedColumns) {
         return runWithRestarts(() -> {
             Plan plan = planExecution(statement);
-            requireSameTypes(expectedColumns, plan.query.columns());
+            if (expectedColumns != null) {
+                requireSameTypes(expectedColumns, plan.query.columns());
+            }
             SnapshotOptions options = createSnapshotOptions(statement, plan);
             Runnable accessCheck = createAccessCheck(plan);
             RowSource rows = openRows(submitQuery(plan, parameters, options, false));
             rows.setAccessCheck(accessCheck);
             rows.getSnapshotMicros()
                     .ifPresent(micros -> snapshots.recordSnapshot(micros, plan.committedCatalog, options));
-            return rows;
+            return new Execution(plan, rows);
         });
     }
 
@@ -120,9 +136,12 @@ final class QueryRunner {
         return () -> privileges.recheckRights(state.reauthorizeRole(authorization), state.getRoleCatalog());
     }
 
-    private RowSource runWithRestarts(Supplier<RowSource> execution) {
+    private <T> T runWithRestarts(Supplier<T> execution) {
         long waitStartNanos = 0;
         boolean isWaiting = false;
+        Workspaces earlierTables = state.transaction.tables.hasSnapshot()
+                ? state.transaction.getCommittedCatalog().getWorkspaces()
+                : null;
         boolean hasEarlierSnapshot = state.transaction.hasChosenSnapshot();
         for (int attempt = 1; ; attempt++) {
             try {
@@ -132,6 +151,9 @@ final class QueryRunner {
                     throw exception;
                 }
                 state.transaction.discardSnapshot();
+                if (earlierTables != null) {
+                    state.transaction.tables.setSnapshot(earlierTables);
+                }
                 waitStartNanos = isWaiting ? waitStartNanos : System.nanoTime();
                 isWaiting |= exception.interruptsMigrationWait();
                 exception.checkMigrationTimeout(System.nanoTime() - waitStartNanos);
@@ -185,18 +207,22 @@ final class QueryRunner {
                 state.settings.getValue(Settings.EXCHANGE_MIN_ROWS));
         Privileges privileges = Privileges.requireSelect(
                 state.getCurrentRole(),
-                query.reads(),
+                checksPrivileges
+                        ? query.reads()
+                        : query.reads().stream()
+                                .filter(RelationRead::isThroughView)
+                                .toList(),
                 catalog,
                 conflict == null
                         ? committed
                         : Objects.requireNonNull(state.transaction.getDefinitions())
                                 .base(),
                 state.getRoleCatalog());
-        if (conflict != null && !readsSameRelations(query, catalog, committed)) {
+        if (conflict != null
+                && (!listWritableTables(query, catalog).isEmpty() || !readsSameRelations(query, catalog, committed))) {
             throw new LivemirrorException(
                     SqlState.SERIALIZATION_FAILURE,
-                    "the transaction's DDL conflicts with the definitions that the query reads: "
-                            + conflict.getMessage(),
+                    "the transaction's changes conflict with what the query reads: " + conflict.getMessage(),
                     conflict);
         }
         return new Plan(query, catalog, committed, privileges);
@@ -238,18 +264,51 @@ final class QueryRunner {
 
     /** Other nodes know only committed definitions, so a query cannot scan a table or source that is still pending. */
     private Plan planExecution(PreparedStatement statement) {
-        Plan plan = planStatement(statement);
+        Plan plan = planOnNewestRows(statement);
         PendingDefinitions definitions = state.transaction.getDefinitions();
         if (definitions == null || listTables(plan).stream().noneMatch(table -> isPending(table, plan, definitions))) {
             return plan;
         }
-        if (state.transaction.isExplicit()) {
+        if (state.transaction.isExplicit() || definitions.changesRows()) {
             throw LivemirrorException.createUnsupported(
                     "reading a table in the transaction that changed its definition or the sources (COMMIT first)");
         }
         state.transaction.commitDefinitions();
         state.transaction.discardSnapshot();
         return planStatement(statement);
+    }
+
+    /** A commit on another node can have missed this one, so the catalog is confirmed before it supplies a table's rows. */
+    private Plan planOnNewestRows(PreparedStatement statement) {
+        Plan plan = planStatement(statement);
+        Transaction transaction = state.transaction;
+        boolean needsConfirmation = transaction.usesOneSnapshot()
+                ? !transaction.tables.hasSnapshot()
+                        && !plan.committedCatalog
+                                .getWorkspaces()
+                                .getPersistentTables()
+                                .isEmpty()
+                : !listWritableTables(plan.query, plan.catalog).stream().allMatch(WritableTable::isTemporary);
+        return needsConfirmation
+                        && state.service
+                                        .environment
+                                        .propagator()
+                                        .confirmCatalog()
+                                        .version()
+                                > plan.committedCatalog.version()
+                ? planStatement(statement)
+                : plan;
+    }
+
+    private static List<WritableTable> listWritableTables(PlannedQuery query, Catalog catalog) {
+        List<WritableTable> tables = new ArrayList<>();
+        for (RelationRead read : query.reads()) {
+            if (read.relation() instanceof Relation.MirroredTable table && table.isWritable()) {
+                tables.add(Objects.requireNonNull(
+                        catalog.getWorkspaces().tables().get(table.schema().id())));
+            }
+        }
+        return tables;
     }
 
     /** The plan's catalog extends its committed one, so an id and a version mean the same in both. */
@@ -263,7 +322,7 @@ final class QueryRunner {
     private static List<TableSchema> listTables(Plan plan) {
         List<TableSchema> tables = new ArrayList<>();
         for (RelationRead read : plan.query.reads()) {
-            if (read.relation() instanceof Relation.MirroredTable table) {
+            if (read.relation() instanceof Relation.MirroredTable table && !table.isWritable()) {
                 tables.add(table.schema());
             }
         }
@@ -298,6 +357,9 @@ final class QueryRunner {
         KnownEnums.requireSameStagedLabels(
                 plan.catalog, plan.query.reads(), state.settings.getValue(Settings.SNAPSHOT_SOURCES));
         Transaction transaction = state.transaction;
+        listWritableTables(plan.query, plan.catalog).forEach(transaction.tables::retainFiles);
+        Map<Integer, WritableTable> writableTables =
+                plan.catalog.getWorkspaces().tables();
         StatementContext context = new StatementContext(state, plan.catalog, parameters);
         QueryRequest request = new QueryRequest(
                 plan.query.plan(),
@@ -305,8 +367,10 @@ final class QueryRunner {
                 context,
                 context::readVirtualTable,
                 options,
-                state.service.statistics::getLastRowCount,
-                transaction.acquireSnapshot(),
+                tableId -> writableTables.containsKey(tableId)
+                        ? writableTables.get(tableId).countRows()
+                        : state.service.statistics.getLastRowCount(tableId),
+                transaction.acquireSnapshot(plan.committedCatalog),
                 state.settings.getValue(Settings.AGGREGATE_CACHE),
                 state.settings.getValue(Settings.QUERY_MEMORY_LIMIT),
                 state.activity.getProcessId(),

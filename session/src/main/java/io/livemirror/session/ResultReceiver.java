@@ -1,6 +1,8 @@
 package io.livemirror.session;
 
 import io.livemirror.core.vector.Batch;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Receives what statements produce, on the session's thread. A call may block, which pauses the query. */
 public interface ResultReceiver {
@@ -19,6 +21,9 @@ public interface ResultReceiver {
     void onCopyData(byte[] data);
 
     void onCopyEnd();
+
+    /** Asks the client for the data of COPY FROM. The result blocks for its next part, and returns null at the end. */
+    Supplier<byte @Nullable []> startCopyInput(boolean isBinary, int columnCount);
 
     void onCompletion(String commandTag);
 

@@ -206,6 +206,7 @@ public final class Session implements AutoCloseable {
         transaction.rollBack();
         state.objects.closePortals(_ -> true);
         state.objects.closeStatements();
+        transaction.tables.close();
         state.memory.resizeRetainedBytes(0);
         state.memory.finishRequest();
         ThreadBudget.setCurrent(null);

@@ -3,6 +3,7 @@ package io.livemirror.session;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.sql.ast.SessionStatement;
 import io.livemirror.sql.ast.SessionStatement.Begin;
@@ -24,6 +25,7 @@ import io.livemirror.sql.ast.SessionStatement.UnlistenAll;
 import io.livemirror.sql.relation.Relation.Column;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -185,6 +187,22 @@ final class SessionCommands {
             state.settings.resetAllValues();
             state.changeSetting(Settings.ROLE.getName(), null, false);
             transaction.commitSettings();
+        }
+        if ((target == DiscardTarget.ALL || target == DiscardTarget.TEMP)
+                && !transaction
+                        .getNewestCatalog()
+                        .getWorkspaces()
+                        .getTemporaryTables()
+                        .isEmpty()) {
+            transaction.addDefinition(
+                    new CatalogChange(
+                            "DISCARD",
+                            (editor, _) ->
+                                    editor.updateWorkspaces(workspaces -> workspaces.withTemporaryTables(Map.of()))),
+                    state::sendNotice);
+            if (target == DiscardTarget.ALL) {
+                transaction.commitDefinitions();
+            }
         }
         return "DISCARD " + target;
     }

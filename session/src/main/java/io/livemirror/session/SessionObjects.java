@@ -99,6 +99,10 @@ public final class SessionObjects {
         return byteCount;
     }
 
+    boolean hasPortals() {
+        return !portals.isEmpty();
+    }
+
     long allocateSequence() {
         return nextSequence++;
     }

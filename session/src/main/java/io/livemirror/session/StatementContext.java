@@ -5,6 +5,8 @@ import io.livemirror.cluster.catalog.Grant;
 import io.livemirror.cluster.catalog.Namespace;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.RoleRights;
+import io.livemirror.cluster.catalog.TableFile;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -15,23 +17,26 @@ import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.scan.GatewayTables;
 import io.livemirror.sql.pgcatalog.CatalogSession;
 import io.livemirror.sql.pgcatalog.DatabaseMetadata;
 import io.livemirror.sql.pgcatalog.ObjectNames;
 import io.livemirror.sql.pgcatalog.PgCatalog;
 import io.livemirror.sql.pgcatalog.RelationMetadata;
+import io.livemirror.storage.SnapshotPin;
 import io.livemirror.system.SessionSignal;
 import io.livemirror.system.SystemTables;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The session as one statement's expressions and virtual tables see it. It keeps the values of the statement's start. */
-final class StatementContext implements EvaluationContext, CatalogSession {
+final class StatementContext implements EvaluationContext, CatalogSession, GatewayTables {
     private final SessionState state;
     private final Catalog catalog;
     private final List<Literal> parameters;
@@ -58,6 +63,15 @@ final class StatementContext implements EvaluationContext, CatalogSession {
         return SystemTables.hasTable(qualifiedName)
                 ? state.service.systemTables.readTable(qualifiedName, catalog, role)
                 : PgCatalog.readRelation(qualifiedName, this);
+    }
+
+    @Override
+    public SnapshotPin pinTable(int tableId) {
+        return state.service
+                .environment
+                .tableFiles()
+                .pinTable(
+                        Objects.requireNonNull(catalog.getWorkspaces().tables().get(tableId)));
     }
 
     @Override
@@ -166,8 +180,13 @@ final class StatementContext implements EvaluationContext, CatalogSession {
     @Override
     public boolean hasTablePrivilege(String roleName, RelationMetadata relation, String privilege) {
         int relationId = MetadataCache.getObjectId(relation.oid());
-        return privilege.equals("SELECT")
-                && (relationId == 0 || getRights(roleName).hasPrivilege(relationId, Grant.Privilege.SELECT));
+        boolean isWritable = catalog.getWorkspaces().tables().containsKey(relationId);
+        return (privilege.equals("SELECT")
+                        || (isWritable
+                                && Set.of("INSERT", "UPDATE", "DELETE", "TRUNCATE", "MAINTAIN")
+                                        .contains(privilege)))
+                && (relationId == 0
+                        || getRights(roleName).hasPrivilege(relationId, Grant.Privilege.valueOf(privilege)));
     }
 
     @Override
@@ -182,6 +201,10 @@ final class StatementContext implements EvaluationContext, CatalogSession {
         return getRights(roleName).hasRightsOf(MetadataCache.getObjectId(groupOid));
     }
 
+    private @Nullable WritableTable findWritableTable(RelationMetadata relation) {
+        return catalog.getWorkspaces().tables().get(MetadataCache.getObjectId(relation.oid()));
+    }
+
     private RoleRights getRights(String roleName) {
         return rightsByRoleName.computeIfAbsent(
                 roleName,
@@ -194,15 +217,21 @@ final class StatementContext implements EvaluationContext, CatalogSession {
 
     @Override
     public long estimateRowCount(RelationMetadata relation) {
-        return state.service
-                .statistics
-                .getStatistics(MetadataCache.getObjectId(relation.oid()))
-                .rowCount();
+        WritableTable table = findWritableTable(relation);
+        return table != null
+                ? table.countRows()
+                : state.service
+                        .statistics
+                        .getStatistics(MetadataCache.getObjectId(relation.oid()))
+                        .rowCount();
     }
 
     @Override
     public long estimateByteCount(RelationMetadata relation) {
-        return state.service.statistics.getFileBytes(MetadataCache.getObjectId(relation.oid()));
+        WritableTable table = findWritableTable(relation);
+        return table != null
+                ? TableFile.sumBytes(table.files())
+                : state.service.statistics.getFileBytes(MetadataCache.getObjectId(relation.oid()));
     }
 
     @Override

@@ -1,13 +1,10 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.definition.ddl.CatalogChange;
-import io.livemirror.definition.ddl.DefinitionCompiler;
 import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.relation.Constants;
 import io.livemirror.execution.expression.Literal;
@@ -20,6 +17,7 @@ import io.livemirror.sql.ast.SessionStatement.Fetch;
 import io.livemirror.sql.ast.SessionStatement.Prepare;
 import io.livemirror.sql.ast.SessionStatement.ShowSetting;
 import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.ast.WriteStatement;
 import io.livemirror.sql.binder.ConstantBinder;
 import io.livemirror.sql.planner.PlannedQuery;
 import io.livemirror.sql.relation.Relation.Column;
@@ -45,18 +43,23 @@ final class StatementExecutor {
     private final SessionState state;
     private final QueryRunner queries;
     private final SessionCommands commands;
+    private final WriteExecutor writes;
 
     StatementExecutor(SessionState state) {
         this.state = state;
-        this.queries = new QueryRunner(state);
+        this.queries = new QueryRunner(state, true);
+        this.writes = new WriteExecutor(state, queries);
         this.commands = new SessionCommands(state);
     }
 
     PreparedStatement describeStatement(ParsedStatement parsed, List<DataType> declaredTypes) {
         Statement.Select select = QueryRunner.findSelect(parsed.statement());
-        PlannedQuery query = select == null
-                ? null
-                : queries.planQuery(parsed.text(), select, declaredTypes).query();
+        PlannedQuery query = parsed.statement() instanceof WriteStatement write
+                ? writes.planWrite(parsed.text(), write, declaredTypes)
+                : select == null
+                        ? null
+                        : queries.planQuery(parsed.text(), select, declaredTypes)
+                                .query();
         List<Column> columns = switch (parsed.statement()) {
             case Statement.Select _ -> Objects.requireNonNull(query).columns();
             case Statement.Explain _ -> EXPLAIN_COLUMNS;
@@ -176,7 +179,8 @@ final class StatementExecutor {
         boolean isInBlock = mode.isInScriptBlock() || state.transaction.isExplicit();
         return switch (statement) {
             case Statement.CopyTo copy -> runCopy(portal, copy);
-            case DefinitionStatement definition -> runDefinition(definition);
+            case DefinitionStatement definition -> writes.runDefinition(definition);
+            case WriteStatement write -> writes.runWrite(portal, write);
             case DeclareCursor declare -> declareCursor(portal, declare, isInBlock);
             case Fetch move -> "MOVE " + transferRows(openPortal(getCursor(move)), move.rowCount(), _ -> {});
             case Prepare prepare -> {
@@ -196,24 +200,6 @@ final class StatementExecutor {
             case SessionStatement command -> commands.runCommand(command, isInBlock);
             case Statement.Select _, Statement.Explain _ -> throw createUnrunnable();
         };
-    }
-
-    private String runDefinition(DefinitionStatement statement) {
-        if (state.transaction.isReadOnly()) {
-            throw new LivemirrorException(
-                    SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change definitions in a read-only transaction");
-        }
-        Catalog catalog = state.transaction.prepareDefinition();
-        CatalogChange change = new DefinitionCompiler(
-                        state.service.sourceStatements, state.service.environment.requiresPassword())
-                .compileStatement(
-                        statement,
-                        catalog,
-                        state.getAuthorization(),
-                        state.getSearchPath(),
-                        new StatementContext(state, catalog, List.of()));
-        state.transaction.addDefinition(change, state::sendNotice);
-        return change.commandTag();
     }
 
     private String runCopy(Portal portal, Statement.CopyTo copy) {

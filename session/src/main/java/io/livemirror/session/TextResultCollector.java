@@ -5,12 +5,14 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.ddl.CatalogChange;
+import io.livemirror.definition.ddl.RowChange;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.sql.relation.Relation.Column;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,16 @@ final class TextResultCollector implements ResultReceiver, Transaction.Definitio
     @Override
     public void onDefinitionsCommitted(List<CatalogChange> changes) {
         changes.forEach(uncommittedResultIndexes::remove);
+        // Row changes are combined, so the committed ones are other instances.
+        uncommittedResultIndexes
+                .keySet()
+                .removeIf(added -> added.edit() instanceof RowChange rows
+                        && changes.stream()
+                                .anyMatch(change -> change.edit() instanceof RowChange committed
+                                        && committed
+                                                .table()
+                                                .storageId()
+                                                .equals(rows.table().storageId())));
     }
 
     @Override
@@ -105,6 +117,11 @@ final class TextResultCollector implements ResultReceiver, Transaction.Definitio
 
     @Override
     public void onCopyData(byte[] data) {
+        throw createCopyError();
+    }
+
+    @Override
+    public Supplier<byte @Nullable []> startCopyInput(boolean isBinary, int columnCount) {
         throw createCopyError();
     }
 

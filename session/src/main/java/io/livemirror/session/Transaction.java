@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's transaction. What it commits or rolls back are settings, portals and DDL.
+ * A session's transaction. What it commits or rolls back are settings, portals, DDL and row changes.
  *
  * <p>The first statement starts an IMPLICIT transaction, which ends with the script or at Sync. BEGIN makes it EXPLICIT.
  * An error rolls an implicit transaction back and makes an explicit one FAILED.
@@ -43,6 +43,8 @@ final class Transaction {
             long portalSequence,
             @Nullable PendingDefinitions definitions) {}
 
+    final SessionTables tables;
+
     private final SqlService service;
     private final SessionSettings settings;
     private final SessionObjects objects;
@@ -69,6 +71,7 @@ final class Transaction {
             SessionObjects objects,
             BiConsumer<SqlState, String> warnings) {
         this.service = service;
+        this.tables = new SessionTables(service.environment);
         this.settings = settings;
         this.objects = objects;
         this.warnings = warnings;
@@ -112,9 +115,7 @@ final class Transaction {
 
     /** Returns the newest catalog that the session can see, which includes its uncommitted DDL. */
     Catalog getNewestCatalog() {
-        return definitions != null
-                ? definitions.catalog()
-                : service.environment.catalogService().getCatalog();
+        return definitions != null ? definitions.catalog() : tables.addTemporaryTables(service.getCatalog());
     }
 
     /** Returns the catalog in which a query's names are resolved. */
@@ -125,9 +126,7 @@ final class Transaction {
     /** Returns the committed catalog whose sources a query reads. */
     Catalog getCommittedCatalog() {
         Catalog snapshotCatalog = snapshot == null ? null : snapshot.findCatalog();
-        return snapshotCatalog != null
-                ? snapshotCatalog
-                : service.environment.catalogService().getCatalog();
+        return tables.applySnapshot(snapshotCatalog != null ? snapshotCatalog : service.getCatalog());
     }
 
     @Nullable
@@ -139,20 +138,26 @@ final class Transaction {
     PendingDefinitions rebaseDefinitions(Catalog committed) {
         PendingDefinitions current = Objects.requireNonNull(definitions);
         PendingDefinitions rebased = current.rebaseChanges(committed);
-        definitions = committed.version() > current.base().version() ? rebased : current;
+        definitions =
+                !tables.hasSnapshot() && committed.version() > current.base().version() ? rebased : current;
         return rebased;
     }
 
-    /** Records the start of a query, and returns the snapshot that it must share, if any. */
+    /** Records the start of a query on {@code committed}, and returns the snapshot that it must share, if any. */
     @Nullable
-    TransactionSnapshot acquireSnapshot() {
+    TransactionSnapshot acquireSnapshot(Catalog committed) {
         areDefinitionsInterrupted = true;
         hasRunQuery = true;
-        // A transaction writes no rows, so one snapshot makes it serializable as well.
-        if (snapshot == null && !isolationLevel.startsWith("read ")) {
+        // A serializable transaction writes no shared rows, so one snapshot suffices.
+        if (snapshot == null && usesOneSnapshot()) {
             snapshot = service.environment.gateway().createTransactionSnapshot();
+            tables.setSnapshot(committed.getWorkspaces());
         }
         return snapshot;
+    }
+
+    boolean usesOneSnapshot() {
+        return !isolationLevel.startsWith("read ");
     }
 
     void startIfNone() {
@@ -174,7 +179,7 @@ final class Transaction {
     Catalog prepareDefinition() {
         return definitions != null
                 ? definitions.catalog()
-                : service.environment.catalogService().refresh();
+                : tables.addTemporaryTables(service.environment.catalogService().refresh());
     }
 
     /** Records that the client can wait before it sends the next message. */
@@ -197,6 +202,7 @@ final class Transaction {
         if (committed != null) {
             committed.commit(
                     service,
+                    tables,
                     !areDefinitionsInterrupted && !isExplicit(),
                     message -> warnings.accept(SqlState.WARNING, message));
             listener.onDefinitionsCommitted(committed.changes());
@@ -247,10 +253,13 @@ final class Transaction {
         savepoints.add(new Savepoint(name, settings.getState(), objects.allocateSequence(), definitions));
     }
 
-    /** Returns the bytes of the settings that only savepoints refer to. */
+    /** Returns the bytes of the settings that only savepoints refer to, and of the table files in memory. */
     @SuppressWarnings("ReferenceEquality")
     long estimateRetainedBytes() {
-        long byteCount = 0;
+        long byteCount = SessionTables.measureStagedBytes(
+                definitions == null
+                        ? tables.getTemporaryTables()
+                        : definitions.catalog().getWorkspaces().tables());
         for (int index = 1; index < savepoints.size(); index++) {
             SessionSettings.State saved = savepoints.get(index).settings;
             byteCount += saved == savepoints.get(index - 1).settings ? 0 : saved.estimateBytes();
@@ -294,11 +303,17 @@ final class Transaction {
         if (snapshot != null) {
             snapshot.close();
         }
+        if (tables.hasSnapshot()) {
+            tables.setSnapshot(null);
+        }
         snapshot = null;
     }
 
     private void reset() {
         discardSnapshot();
+        if (!objects.hasPortals()) {
+            tables.releaseFiles();
+        }
         hasRunQuery = false;
         savepoints.clear();
         status = Status.NONE;

@@ -4,7 +4,6 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.Grant;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.sql.pgcatalog.VirtualRow;
@@ -32,15 +31,15 @@ final class GrantRows {
     private static List<VirtualRow> describeObjects(Catalog catalog, Grant grant) {
         SourceDefinition source = catalog.sources().get(grant.objectId());
         ViewDefinition view = catalog.views().get(grant.objectId());
-        TableDefinition definition = catalog.tables().get(grant.objectId());
+        TableSchema table = catalog.findTableSchema(grant.objectId());
         if (source != null) {
             return List.of(new VirtualRow().setValue("object_name", source.name()));
         } else if (view != null) {
             return List.of(describeRelation(view.schemaName(), view.name()));
-        } else if (definition == null) {
+        } else if (table == null) {
             return List.of();
         }
-        TableSchema table = definition.schema();
+
         if (grant.columnIds().isEmpty()) {
             return List.of(describeRelation(table.schemaName(), table.name()));
         }

@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.connector.ConnectorHost;
 import io.livemirror.cluster.query.QueryGateway;
 import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.cluster.workspace.TableFileStore;
 import io.livemirror.core.time.Clock;
 import io.livemirror.protocol.transport.Transport;
 
@@ -22,5 +23,6 @@ public record SqlEnvironment(
         Transport transport,
         NodeResources resources,
         ConnectorHost connectors,
+        TableFileStore tableFiles,
         Clock clock,
         boolean requiresPassword) {}

@@ -1,9 +1,13 @@
 package io.livemirror.cluster.backup;
 
+import io.livemirror.cluster.catalog.CatalogStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * One backup: a catalog version and a checkpoint of each of its sources.
@@ -21,8 +25,16 @@ public record BackupManifest(
     /** The encoded snapshot from which a source continues, and the keys of its checkpoint's objects. */
     public record SourceCut(int sourceId, byte[] snapshot, List<String> keys) {}
 
+    /** Returns the keys of the checkpoints' objects and of the writable tables' files. */
     public List<String> listKeys() {
-        return sources.stream().flatMap(source -> source.keys().stream()).toList();
+        try {
+            return Stream.concat(
+                            sources.stream().flatMap(source -> source.keys().stream()),
+                            CatalogStore.decodeCatalog(catalog, "catalog").getWorkspaces().listFileKeys().stream())
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public String describeCut() {

@@ -6,6 +6,8 @@ import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.host.SourceHost;
+import io.livemirror.cluster.workspace.FileLease;
+import io.livemirror.cluster.workspace.TableFileStore;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
@@ -49,6 +51,7 @@ public final class BackupService implements AutoCloseable {
 
     private static final class Backup {
         final CutSelection selection;
+        final FileLease lease;
         final long startNanos = System.nanoTime();
         volatile @Nullable Set<String> keys;
         /** The nodes that answered the last poll, if it found every leader. Each other node would delay a poll by 3 s. */
@@ -57,7 +60,8 @@ public final class BackupService implements AutoCloseable {
 
         volatile long requestNanos = System.nanoTime();
 
-        Backup(CutSelection selection) {
+        Backup(CutSelection selection, FileLease lease) {
+            this.lease = lease;
             this.selection = selection;
         }
     }
@@ -66,13 +70,20 @@ public final class BackupService implements AutoCloseable {
     private final ObjectStore objectStore;
     private final StorageEngine storage;
     private final CheckpointHolds holds;
+    private final TableFileStore tableFiles;
     private final PeerCalls.Endpoint<CheckpointQuery, CheckpointReports> queries;
     private final Map<UUID, Backup> backups = new ConcurrentHashMap<>();
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("backup-holds").factory());
 
     public BackupService(
-            CatalogService catalogs, ObjectStore objectStore, StorageEngine storage, PeerCalls calls, SourceHost host) {
+            CatalogService catalogs,
+            ObjectStore objectStore,
+            StorageEngine storage,
+            PeerCalls calls,
+            SourceHost host,
+            TableFileStore tableFiles) {
+        this.tableFiles = tableFiles;
         this.catalogs = catalogs;
         this.objectStore = objectStore;
         this.storage = storage;
@@ -91,7 +102,9 @@ public final class BackupService implements AutoCloseable {
     public synchronized BackupProgress pollCut(UUID backupId) throws IOException {
         backups.computeIfAbsent(
                 backupId,
-                _ -> new Backup(new CutSelection(backupId, catalogs.refresh(), storage::describeCheckpoint, holds)));
+                _ -> new Backup(
+                        new CutSelection(backupId, catalogs.refresh(), storage::describeCheckpoint, holds),
+                        tableFiles.openLease()));
         Backup backup = renewBackup(backupId);
         if (System.nanoTime() - backup.startNanos > VALID_SNAPSHOT_TIMEOUT.toNanos()) {
             backup.selection.acceptRefusedSnapshots();
@@ -103,6 +116,7 @@ public final class BackupService implements AutoCloseable {
         Map<Integer, CheckpointReport> reports = selectReports(responses);
         // Read after the reports, so that it is at least as new as the catalog of every checkpoint.
         Catalog catalog = catalogs.refresh();
+        backup.lease.setTables(catalog.getWorkspaces().tables().values());
         backup.responsiveNodeIds =
                 reports.keySet().containsAll(catalog.sources().keySet()) ? responses.keySet() : null;
         String obstacle = backup.selection.addReports(catalog, reports, sourceId -> queryLeader(responses, sourceId));
@@ -134,13 +148,20 @@ public final class BackupService implements AutoCloseable {
     }
 
     public void endBackup(UUID backupId) {
-        backups.remove(backupId);
+        removeBackup(backupId);
         deleteUnusedHolds();
     }
 
     @Override
     public void close() {
         executor.shutdown();
+    }
+
+    private void removeBackup(UUID backupId) {
+        Backup backup = backups.remove(backupId);
+        if (backup != null) {
+            backup.lease.close();
+        }
     }
 
     private Backup renewBackup(UUID backupId) {
@@ -191,7 +212,11 @@ public final class BackupService implements AutoCloseable {
     }
 
     private void deleteUnusedHolds() {
-        backups.values().removeIf(backup -> System.nanoTime() - backup.requestNanos > IDLE_TIMEOUT.toNanos());
+        backups.forEach((backupId, backup) -> {
+            if (System.nanoTime() - backup.requestNanos > IDLE_TIMEOUT.toNanos()) {
+                removeBackup(backupId);
+            }
+        });
         try {
             holds.deleteUnusedHolds(catalogs.getCatalog(), backups.keySet());
         } catch (IOException e) {

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * One immutable version of the cluster's definitions. Maps are keyed and ordered by id. Tables, sources, views and
  * roles share one id sequence, and an id is never reused.
  *
- * @param definitionVersion the last version that changed more than the nodes and the placements, and so can change an
+ * @param definitionVersion the last version that changed more than the nodes, the placements and the workspaces, and so can change an
  *     answer; 0 if an earlier release wrote it
  * @param access null while it has its initial value, as it has below feature level 3
+ * @param workspaces null while it is empty, as it is below feature level 3
  * @param reusedNames null if it is empty, as it is below feature level 3 and without a pushed source
  */
 public record Catalog(
@@ -37,6 +38,7 @@ public record Catalog(
         SortedMap<Integer, NodeDefinition> nodes,
         BindingRegistry bindings,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccessControl access,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Workspaces workspaces,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReusedNames reusedNames) {
     /** The name of the database and of its first administrator. */
     public static final String DEFAULT_NAME = "livemirror";
@@ -77,6 +79,7 @@ public record Catalog(
                 new TreeMap<>(),
                 BindingRegistry.EMPTY,
                 null,
+                null,
                 null);
     }
 
@@ -94,7 +97,24 @@ public record Catalog(
 
     public @Nullable TableSchema findTableSchema(int tableId) {
         TableDefinition table = tables.get(tableId);
-        return table == null ? null : table.schema();
+        WritableTable writable = getWorkspaces().tables().get(tableId);
+        return table != null ? table.schema() : writable != null ? writable.getSchema() : null;
+    }
+
+    public Workspaces getWorkspaces() {
+        return workspaces == null ? Workspaces.EMPTY : workspaces;
+    }
+
+    /** Returns a session's private copy of this version. */
+    public Catalog withWorkspaces(Workspaces newWorkspaces) {
+        CatalogEditor editor = new CatalogEditor(this);
+        editor.updateWorkspaces(_ -> newWorkspaces);
+        return editor.getCatalog();
+    }
+
+    /** Returns whether a view or a writable table has a name, so that no mirrored table can take it. */
+    public boolean hasLocalRelation(String schemaName, String name) {
+        return findView(schemaName, name) != null || getWorkspaces().findTable(schemaName, name) != null;
     }
 
     public @Nullable ViewDefinition findView(String schemaName, String name) {

@@ -3,6 +3,7 @@ package io.livemirror.cluster.catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -16,9 +17,11 @@ public record CatalogComparison(Catalog known, Catalog stored) {
         return !CatalogStore.hasSameHistory(known, stored);
     }
 
-    /** Returns whether {@code known} lacks a source, a table or a column of {@code stored}. */
+    /** Returns whether {@code known} lacks a source, a table, a column or a writable table's file of {@code stored}. */
     public boolean dropsData() {
         return !known.sources().keySet().containsAll(stored.sources().keySet())
+                || !Set.copyOf(known.getWorkspaces().listFileKeys())
+                        .containsAll(stored.getWorkspaces().listFileKeys())
                 || stored.tables().values().stream().anyMatch(table -> {
                     TableDefinition current = known.tables().get(table.schema().id());
                     return current == null
@@ -48,6 +51,9 @@ public record CatalogComparison(Catalog known, Catalog stored) {
         Map<String, Object> objects = new TreeMap<>();
         for (TableDefinition table : catalog.tables().values()) {
             objects.put("table " + BindingRegistry.formatName(table.schema()), table);
+        }
+        for (WritableTable table : catalog.getWorkspaces().tables().values()) {
+            objects.put("table " + BindingRegistry.formatName(table.getSchema()), table);
         }
         for (ViewDefinition view : catalog.views().values()) {
             objects.put("view " + BindingRegistry.formatName(view.schemaName(), view.name()), view);

@@ -21,6 +21,7 @@ public final class CatalogEditor {
     private ClusterIdentity identity;
     private BindingRegistry bindings;
     private AccessControl access;
+    private Workspaces workspaces;
     private ReusedNames reusedNames;
     private FeatureLevels features;
     private int nextId;
@@ -37,6 +38,7 @@ public final class CatalogEditor {
         identity = base.identity();
         bindings = base.bindings();
         access = base.getAccess();
+        workspaces = base.getWorkspaces();
         reusedNames = Objects.requireNonNullElse(base.reusedNames(), ReusedNames.EMPTY);
         features = base.features();
         nextId = base.nextId();
@@ -68,6 +70,7 @@ public final class CatalogEditor {
 
     public void removeSchema(String name) {
         schemaNames.remove(name);
+        workspaces = workspaces.withQuota(name, Workspaces.DEFAULT_QUOTA_BYTES);
         access = access.withoutSchema(name);
     }
 
@@ -94,6 +97,14 @@ public final class CatalogEditor {
                         grantee.grants(), new Grant(entry.privilege(), relationId, List.of()), true)));
             }
         }
+    }
+
+    public void updateWorkspaces(UnaryOperator<Workspaces> update) {
+        workspaces = update.apply(workspaces);
+    }
+
+    public void putWritableTable(WritableTable table) {
+        workspaces = workspaces.withTable(table);
     }
 
     public void updateAccess(UnaryOperator<AccessControl> update) {
@@ -137,6 +148,7 @@ public final class CatalogEditor {
         updateReusedNames(names -> table == null ? names : names.withFormerName(table.schema()));
         views.remove(id);
         roles.remove(id);
+        workspaces = workspaces.withoutRelation(id);
         access = access.withoutObject(id);
     }
 
@@ -175,6 +187,7 @@ public final class CatalogEditor {
         CatalogEditor moved = new CatalogEditor(base);
         moved.identity = identity;
         moved.features = features;
+        moved.workspaces = workspaces;
         moved.nodes.clear();
         moved.nodes.putAll(nodes);
         moved.sources.replaceAll((id, source) ->
@@ -200,6 +213,7 @@ public final class CatalogEditor {
                 nodes,
                 bindings,
                 access.equals(AccessControl.INITIAL) ? null : access,
+                workspaces.equals(Workspaces.EMPTY) ? null : workspaces,
                 retainedNames.equals(ReusedNames.EMPTY) ? null : retainedNames);
     }
 }

@@ -24,7 +24,8 @@ public record Grant(
         INSERT,
         UPDATE,
         DELETE,
-        TRUNCATE
+        TRUNCATE,
+        MAINTAIN
     }
 
     public Grant {

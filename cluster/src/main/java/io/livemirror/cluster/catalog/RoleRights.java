@@ -36,8 +36,10 @@ public final class RoleRights {
         return role.administrator() || isMemberOf(roleId);
     }
 
+    /** A temporary table belongs to its session. */
     public boolean ownsRelation(int relationId) {
-        return hasRightsOf(catalog.getAccess().getOwnerId(relationId));
+        return relationId >= WritableTable.FIRST_TEMPORARY_ID
+                || hasRightsOf(catalog.getAccess().getOwnerId(relationId));
     }
 
     public boolean ownsSchema(String schemaName) {

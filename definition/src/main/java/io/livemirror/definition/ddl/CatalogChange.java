@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * @param commitCheck repeats the statement's checks of state outside the catalog
  */
 public record CatalogChange(String commandTag, Edit edit, TargetResolver targets, Runnable commitCheck) {
-    CatalogChange(String commandTag, Edit edit) {
+    public CatalogChange(String commandTag, Edit edit) {
         this(commandTag, edit, (_, _, _) -> Set.of(), () -> {});
     }
 

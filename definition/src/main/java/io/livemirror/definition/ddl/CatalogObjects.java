@@ -5,13 +5,16 @@ import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.sql.ast.DefinitionStatement;
+import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.relation.Relation;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,10 +76,36 @@ final class CatalogObjects {
     static @Nullable TableDefinition findTable(Catalog catalog, SearchPath searchPath, QualifiedName name) {
         return switch (searchPath.findRelation(catalog, name.schemaName(), name.name())) {
             case null -> null;
-            case Relation.MirroredTable table ->
+            case Relation.MirroredTable table
+            when !table.isWritable() ->
                 Objects.requireNonNull(catalog.tables().get(table.schema().id()));
-            default -> throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
+            default ->
+                throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a mirrored table");
         };
+    }
+
+    /** Returns the id of a relation, and fails unless it is a user's relation of {@code kind}. */
+    static int requireKind(Catalog catalog, Relation relation, ObjectKind kind) {
+        int relationId = SearchPath.getRelationId(catalog, relation);
+        WritableTable writable = catalog.getWorkspaces().tables().get(relationId);
+        ObjectKind actualKind = relation instanceof Relation.View
+                ? ObjectKind.VIEW
+                : writable != null && writable.isMaterializedView() ? ObjectKind.MATERIALIZED_VIEW : ObjectKind.TABLE;
+        if (relationId == 0 || actualKind != kind) {
+            throw new LivemirrorException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "\"%s\" is not a %s"
+                            .formatted(relation.name(), kind.formatKeywords().toLowerCase(Locale.ROOT)));
+        }
+        return relationId;
+    }
+
+    /** The stored catalog must not refer to a temporary table. */
+    static int requirePersistent(int relationId, String feature) {
+        if (relationId >= WritableTable.FIRST_TEMPORARY_ID) {
+            throw LivemirrorException.createUnsupported(feature + " a temporary table");
+        }
+        return relationId;
     }
 
     static int getColumnIndex(TableSchema table, String columnName) {
@@ -90,7 +119,7 @@ final class CatalogObjects {
     }
 
     static boolean hasRelation(Catalog catalog, String schemaName, String name) {
-        return catalog.findTable(schemaName, name) != null || catalog.findView(schemaName, name) != null;
+        return catalog.findTable(schemaName, name) != null || catalog.hasLocalRelation(schemaName, name);
     }
 
     /** Returns the schema in which a new relation named {@code name} is created. */

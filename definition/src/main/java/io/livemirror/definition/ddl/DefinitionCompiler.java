@@ -15,6 +15,8 @@ import io.livemirror.sql.ast.DefinitionStatement.AlterOwner;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRole;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRoleSetting;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
+import io.livemirror.sql.ast.DefinitionStatement.CreateIndex;
+import io.livemirror.sql.ast.DefinitionStatement.CreateResultTable;
 import io.livemirror.sql.ast.DefinitionStatement.CreateRole;
 import io.livemirror.sql.ast.DefinitionStatement.CreateSchema;
 import io.livemirror.sql.ast.DefinitionStatement.CreateSource;
@@ -24,12 +26,21 @@ import io.livemirror.sql.ast.DefinitionStatement.Drop;
 import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
 import io.livemirror.sql.ast.DefinitionStatement.Grant;
 import io.livemirror.sql.ast.DefinitionStatement.GrantMembership;
+import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
 import io.livemirror.sql.ast.DefinitionStatement.ReassignOwned;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
+import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
+import io.livemirror.sql.ast.DefinitionStatement.RenameView;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
+import io.livemirror.sql.ast.DefinitionStatement.SetComment;
+import io.livemirror.sql.ast.DefinitionStatement.SetQuota;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceOptions;
+import io.livemirror.sql.ast.DefinitionStatement.TableAction;
+import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.relation.Relation;
+import java.util.List;
 
 /** Checks the right to run a DDL statement, and translates it to a {@link CatalogChange}. */
 public final class DefinitionCompiler {
@@ -71,7 +82,7 @@ public final class DefinitionCompiler {
                         SqlState.INSUFFICIENT_PRIVILEGE,
                         "permission denied: only a superuser can change or drop a mirrored table");
             }
-            if (edited.access() != null) {
+            if (edited.access() != null || edited.workspaces() != null) {
                 TableStatements.requireLevel3(edited, change.commandTag());
             }
             if (requiresPassword && !RoleStatements.hasAdministratorWithPassword(edited)) {
@@ -99,7 +110,25 @@ public final class DefinitionCompiler {
             EvaluationContext context) {
         TableStatements tables = new TableStatements(searchPath, context);
         OwnerStatements owners = new OwnerStatements(searchPath, role);
+        WritableTableStatements writableTables = new WritableTableStatements(searchPath, context, role);
         return switch (statement) {
+            case CreateTable create
+            when writableTables.isWritable(create, catalog) -> writableTables.compileCreate(create);
+            case CreateResultTable create -> writableTables.compileCreate(create);
+            case AlterTable alter
+            when WritableTableStatements.findTable(catalog, searchPath, alter.name()) != null ->
+                writableTables.compileAlter(alter);
+            case AlterTable(QualifiedName name, boolean ifExists, List<TableAction> actions)
+            when actions.size() == 1
+                    && actions.getFirst() instanceof RenameTable rename
+                    && searchPath.findRelation(catalog, name.schemaName(), name.name()) instanceof Relation.View ->
+                ViewStatements.compileRename(
+                        new RenameView(ObjectKind.VIEW, name, ifExists, rename.newName()), "ALTER TABLE", searchPath);
+            case RenameView rename ->
+                ViewStatements.compileRename(rename, "ALTER " + rename.kind().formatKeywords(), searchPath);
+            case CreateIndex create -> IndexStatements.compileCreate(create, searchPath);
+            case SetComment comment -> CommentStatement.compileComment(comment, searchPath);
+            case SetQuota quota -> WritableTableStatements.compileQuota(quota);
             case CreateTable create -> tables.compileCreate(create);
             case AlterTable alter -> tables.compileAlter(alter);
             case CreateView create ->

@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.Namespace;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.RoleRights;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ViewBinding;
@@ -16,12 +17,18 @@ import io.livemirror.sql.ast.DefinitionStatement.AlterDefaultPrivileges;
 import io.livemirror.sql.ast.DefinitionStatement.AlterOwner;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRole;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRoleSetting;
+import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
+import io.livemirror.sql.ast.DefinitionStatement.CreateIndex;
+import io.livemirror.sql.ast.DefinitionStatement.CreateResultTable;
 import io.livemirror.sql.ast.DefinitionStatement.CreateSchema;
+import io.livemirror.sql.ast.DefinitionStatement.CreateTable;
 import io.livemirror.sql.ast.DefinitionStatement.CreateView;
 import io.livemirror.sql.ast.DefinitionStatement.Drop;
 import io.livemirror.sql.ast.DefinitionStatement.GrantTarget;
 import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
 import io.livemirror.sql.ast.DefinitionStatement.ReassignOwned;
+import io.livemirror.sql.ast.DefinitionStatement.RenameView;
+import io.livemirror.sql.ast.DefinitionStatement.SetComment;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.relation.Relation;
@@ -55,8 +62,16 @@ final class DefinitionPermissions {
                 Privileges.requireNamespacePrivilege(rights, null, Namespace.Privilege.CREATE);
                 requireMembership(Objects.requireNonNullElse(create.ownerName(), role.name()));
             }
+            case CreateTable create -> requireCreation(create.name(), create.isTemporary());
+            case CreateResultTable table ->
+                requireCreation(table.create().query().name(), table.create().isTemporary());
+            case AlterTable alter -> requireOwnership(alter.name(), false);
+            case RenameView rename -> requireOwnership(rename.name(), false);
+            case CreateIndex create -> requireOwnership(create.table(), false);
+            case SetComment comment -> requireOwnership(comment.name(), false);
+            case Drop drop when drop.kind() == ObjectKind.INDEX -> drop.names().forEach(this::requireIndexOwnership);
             case CreateView create -> {
-                String schemaName = requireCreation(create.name());
+                String schemaName = requireCreation(create.name(), false);
                 if (create.orReplace()) {
                     requireOwnership(new QualifiedName(schemaName, create.name().name(), 0), false);
                 }
@@ -113,10 +128,21 @@ final class DefinitionPermissions {
     }
 
     /** Returns the schema of the new relation. */
-    private String requireCreation(QualifiedName name) {
-        String schemaName = CatalogObjects.resolveCreationSchema(catalog, searchPath, name);
-        Privileges.requireNamespacePrivilege(rights, schemaName, Namespace.Privilege.CREATE);
+    private String requireCreation(QualifiedName name, boolean isTemporary) {
+        String schemaName = WritableTableStatements.resolveSchema(catalog, searchPath, name, isTemporary);
+        if (schemaName.equals(WritableTable.TEMPORARY_SCHEMA_NAME)) {
+            Privileges.requireNamespacePrivilege(rights, null, Namespace.Privilege.TEMPORARY);
+        } else {
+            Privileges.requireNamespacePrivilege(rights, schemaName, Namespace.Privilege.CREATE);
+        }
         return schemaName;
+    }
+
+    private void requireIndexOwnership(QualifiedName name) {
+        WritableTable table = IndexStatements.findIndexedTable(catalog, searchPath, name);
+        if (table != null && !rights.ownsRelation(table.getSchema().id())) {
+            throw createOwnerDenial("index " + name.name());
+        }
     }
 
     /** As in PostgreSQL, the schemas that a view names are checked only when it is created. */

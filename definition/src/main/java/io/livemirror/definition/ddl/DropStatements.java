@@ -5,14 +5,16 @@ import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.Grant;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.sql.ast.DefinitionStatement.Drop;
+import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.relation.Relation;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -25,23 +27,26 @@ final class DropStatements {
     private DropStatements() {}
 
     static CatalogChange compileDrop(Drop drop, SearchPath searchPath, String currentRoleName) {
-        return new CatalogChange("DROP " + drop.kind(), (editor, notices) -> {
+        return new CatalogChange("DROP " + drop.kind().formatKeywords(), (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
             Set<Integer> objectIds = new LinkedHashSet<>();
             for (QualifiedName name : drop.names()) {
                 boolean exists = switch (drop.kind()) {
-                    case TABLE -> collectTable(catalog, searchPath, name, objectIds);
-                    case VIEW -> collectView(catalog, searchPath, name, objectIds);
+                    case TABLE, VIEW, MATERIALIZED_VIEW ->
+                        collectRelation(catalog, searchPath, name, drop.kind(), objectIds);
+                    case INDEX -> IndexStatements.removeIndex(editor, searchPath, name);
                     case SOURCE -> collectSource(catalog, name.name(), objectIds);
                     case ROLE -> collectRole(catalog, name.name(), currentRoleName, objectIds);
                     case SCHEMA -> removeSchema(editor, name.name(), drop.cascade(), objectIds);
                 };
                 if (!exists) {
-                    String kind = drop.kind().name().toLowerCase(Locale.ROOT);
+                    String kind = drop.kind().formatKeywords().toLowerCase(Locale.ROOT);
                     CatalogObjects.reportMissing(getMissingState(drop), kind, name, drop.ifExists(), notices);
                 }
             }
-            collectDependentViews(catalog, drop.cascade(), objectIds, notices);
+            do {
+                collectDependentViews(catalog, drop.cascade(), objectIds, notices);
+            } while (collectMaterializedViews(catalog, objectIds));
             objectIds.forEach(editor::removeObject);
             ReferenceSources.requireExistingSources(editor.getCatalog());
             Exclusions.recordDrops(catalog, editor, objectIds);
@@ -60,30 +65,29 @@ final class DropStatements {
 
     private static SqlState getMissingState(Drop drop) {
         return switch (drop.kind()) {
-            case TABLE, VIEW -> SqlState.UNDEFINED_TABLE;
-            case SOURCE, ROLE -> SqlState.UNDEFINED_OBJECT;
+            case TABLE, VIEW, MATERIALIZED_VIEW -> SqlState.UNDEFINED_TABLE;
+            case SOURCE, ROLE, INDEX -> SqlState.UNDEFINED_OBJECT;
             case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
         };
     }
 
-    private static boolean collectTable(
-            Catalog catalog, SearchPath searchPath, QualifiedName name, Set<Integer> objectIds) {
-        TableDefinition table = CatalogObjects.findTable(catalog, searchPath, name);
-        if (table != null) {
-            objectIds.add(table.schema().id());
-        }
-        return table != null;
-    }
-
-    private static boolean collectView(
-            Catalog catalog, SearchPath searchPath, QualifiedName name, Set<Integer> objectIds) {
+    private static boolean collectRelation(
+            Catalog catalog, SearchPath searchPath, QualifiedName name, ObjectKind kind, Set<Integer> objectIds) {
         Relation relation = searchPath.findRelation(catalog, name.schemaName(), name.name());
-        if (relation instanceof Relation.View) {
-            objectIds.add(SearchPath.getRelationId(catalog, relation));
-        } else if (relation != null) {
-            throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view");
+        if (relation != null) {
+            objectIds.add(CatalogObjects.requireKind(catalog, relation, kind));
         }
         return relation != null;
+    }
+
+    /** A materialized view and its hidden view are dropped together. Returns whether it added an id. */
+    private static boolean collectMaterializedViews(Catalog catalog, Set<Integer> objectIds) {
+        boolean hasAdded = false;
+        for (WritableTable table : catalog.getWorkspaces().tables().values()) {
+            List<Integer> ids = List.of(table.getSchema().id(), table.viewId());
+            hasAdded |= table.isMaterializedView() && !Collections.disjoint(objectIds, ids) && objectIds.addAll(ids);
+        }
+        return hasAdded;
     }
 
     private static boolean collectSource(Catalog catalog, String name, Set<Integer> objectIds) {
@@ -134,7 +138,9 @@ final class DropStatements {
         Stream<Integer> viewIds = catalog.views().values().stream()
                 .filter(view -> view.schemaName().equals(schemaName))
                 .map(ViewDefinition::id);
-        return Stream.concat(tableIds, viewIds).toList();
+        Stream<Integer> writableIds = catalog.getWorkspaces().listTables(schemaName).stream()
+                .map(table -> table.getSchema().id());
+        return Stream.concat(Stream.concat(tableIds, writableIds), viewIds).toList();
     }
 
     private static void collectDependentViews(

@@ -33,7 +33,7 @@ final class GrantStatement {
         this.searchPath = searchPath;
         this.currentRole = currentRole;
         validNames = switch (statement.target()) {
-            case TABLE, ALL_TABLES_IN_SCHEMA -> List.of("select", "insert", "update", "delete", "truncate");
+            case TABLE, ALL_TABLES_IN_SCHEMA -> List.of("select", "insert", "update", "delete", "truncate", "maintain");
             case SOURCE -> List.of("ingest");
             case SCHEMA -> List.of("usage", "create");
             case DATABASE -> List.of("create", "temporary", "temp", "connect");
@@ -176,7 +176,10 @@ final class GrantStatement {
         if (relation instanceof Relation.VirtualTable) {
             throw LivemirrorException.createUnsupported("a privilege on system relation \"" + name + "\"");
         }
-        List<Grant> grants = listRelationGrants(catalog, SearchPath.getRelationId(catalog, relation), privilege);
+        List<Grant> grants = listRelationGrants(
+                catalog,
+                CatalogObjects.requirePersistent(SearchPath.getRelationId(catalog, relation), "a privilege on"),
+                privilege);
         if (grants.isEmpty()) {
             throw createInvalidPrivilege(privilege, "select");
         }

@@ -5,6 +5,7 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.Namespace;
 import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.SearchPath;
@@ -37,7 +38,7 @@ record OwnerStatements(SearchPath searchPath, RoleDefinition currentRole) {
     }
 
     CatalogChange compileAlter(AlterOwner alter) {
-        return new CatalogChange("ALTER " + alter.kind(), (editor, _) -> {
+        return new CatalogChange("ALTER " + alter.kind().formatKeywords(), (editor, _) -> {
             Catalog catalog = editor.getCatalog();
             int ownerId = resolveRoleId(catalog, alter.ownerName());
             if (alter.kind() == ObjectKind.SCHEMA) {
@@ -46,14 +47,19 @@ record OwnerStatements(SearchPath searchPath, RoleDefinition currentRole) {
                 return;
             }
             Relation relation = CatalogObjects.getRelation(catalog, searchPath, alter.name());
-            int relationId = SearchPath.getRelationId(catalog, relation);
-            if (alter.kind() == ObjectKind.VIEW && !(relation instanceof Relation.View)) {
-                throw new LivemirrorException(SqlState.WRONG_OBJECT_TYPE, "\"" + alter.name() + "\" is not a view");
+            int relationId = CatalogObjects.requirePersistent(
+                    SearchPath.getRelationId(catalog, relation), "changing the owner of");
+            if (alter.kind() != ObjectKind.TABLE) {
+                CatalogObjects.requireKind(catalog, relation, alter.kind());
             }
             if (relationId == 0 || catalog.tables().containsKey(relationId)) {
                 throw LivemirrorException.createUnsupported("changing the owner of a mirrored or system table");
             }
             editor.updateAccess(access -> access.withOwner(relationId, ownerId));
+            WritableTable table = catalog.getWorkspaces().tables().get(relationId);
+            if (table != null && table.isMaterializedView()) {
+                editor.updateAccess(access -> access.withOwner(table.viewId(), ownerId));
+            }
         });
     }
 

@@ -4,8 +4,10 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.sql.ast.DefinitionStatement;
@@ -17,6 +19,8 @@ import io.livemirror.sql.ast.DefinitionStatement.AlterOwner;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRole;
 import io.livemirror.sql.ast.DefinitionStatement.AlterRoleSetting;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
+import io.livemirror.sql.ast.DefinitionStatement.CreateIndex;
+import io.livemirror.sql.ast.DefinitionStatement.CreateResultTable;
 import io.livemirror.sql.ast.DefinitionStatement.CreateRole;
 import io.livemirror.sql.ast.DefinitionStatement.CreateSchema;
 import io.livemirror.sql.ast.DefinitionStatement.CreateSource;
@@ -34,8 +38,11 @@ import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
 import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
+import io.livemirror.sql.ast.DefinitionStatement.RenameView;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
+import io.livemirror.sql.ast.DefinitionStatement.SetComment;
 import io.livemirror.sql.ast.DefinitionStatement.SetDefault;
+import io.livemirror.sql.ast.DefinitionStatement.SetQuota;
 import io.livemirror.sql.ast.DefinitionStatement.SetReferenceSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetShardKey;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
@@ -69,9 +76,9 @@ public final class StatementTargets {
     public record Target(String description, int objectId, int columnId) {
         /** Returns whether the target was committed before, and {@code catalog} no longer has it. */
         boolean isDroppedIn(Catalog catalog) {
-            TableDefinition table = catalog.tables().get(objectId);
+            TableSchema table = catalog.findTableSchema(objectId);
             if (table != null) {
-                return columnId > NO_COLUMN_ID && table.schema().findColumnIndex(columnId) < 0;
+                return columnId > NO_COLUMN_ID && table.findColumnIndex(columnId) < 0;
             }
             return objectId != UNCOMMITTED_ID
                     && !catalog.views().containsKey(objectId)
@@ -104,6 +111,16 @@ public final class StatementTargets {
     Set<Target> resolveTargets(DefinitionStatement statement) {
         switch (statement) {
             case CreateTable _, CreateSource _ -> {}
+            case CreateResultTable _ ->
+                after.views()
+                        .tailMap(before.nextId())
+                        .values()
+                        .forEach(view -> view.referencedRelationIds().forEach(this::addRelation));
+            case CreateIndex create -> addRelation(create.table(), create.columnNames());
+            case RenameView rename -> addRelation(rename.name(), List.of());
+            case SetComment comment ->
+                addRelation(comment.name(), comment.columnName() == null ? List.of() : List.of(comment.columnName()));
+            case SetQuota _ -> {}
             case CreateSchema create -> Stream.ofNullable(create.ownerName()).forEach(this::addRole);
             case CreateRole create -> create.groupNames().forEach(this::addRole);
             case GrantMembership grant ->
@@ -183,6 +200,7 @@ public final class StatementTargets {
     /** These include what CASCADE has dropped. */
     private void addDroppedObjects() {
         listRemovedIds(Catalog::tables).forEach(this::addRelation);
+        listRemovedIds(catalog -> catalog.getWorkspaces().tables()).forEach(this::addRelation);
         listRemovedIds(Catalog::views).forEach(this::addRelation);
         listRemovedIds(Catalog::sources)
                 .forEach(id -> addSource(
@@ -225,17 +243,19 @@ public final class StatementTargets {
     }
 
     private void addRelation(int relationId) {
-        TableDefinition table = before.tables().get(relationId);
+        TableSchema table = before.findTableSchema(relationId);
         addObject(
                 "relation",
                 table != null
-                        ? table.schema().name()
+                        ? table.name()
                         : Objects.requireNonNull(before.views().get(relationId)).name(),
                 relationId);
     }
 
     private void addColumn(int tableId, int columnId, String columnName) {
-        TableDefinition committed = base.tables().get(tableId);
+        WritableTable writable = base.getWorkspaces().getPersistentTables().get(tableId);
+        TableDefinition committed =
+                writable != null ? writable.definition() : base.tables().get(tableId);
         if (committed != null) {
             targets.add(new Target(
                     "column \"" + columnName + "\"",

@@ -1,6 +1,7 @@
 package io.livemirror.definition.ddl;
 
 import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -35,6 +36,7 @@ public final class TableEditor {
     private final Map<Integer, String> unroundedDefaults = new HashMap<>();
     private final Set<Integer> computedDefaultColumnIds = new HashSet<>();
     private boolean hasNewComputedDefault;
+    private boolean isWritable;
     private int tableId;
     private String schemaName;
     private String name;
@@ -53,7 +55,19 @@ public final class TableEditor {
     /** Starts version 1 of a table. The ids of {@code columns} are ignored. */
     public static TableEditor createTable(
             int tableId, String schemaName, String name, List<ColumnSchema> columns, List<String> keyColumnNames) {
+        return createTable(tableId, schemaName, name, columns, keyColumnNames, false);
+    }
+
+    /** A writable table needs no key, and has no system column. */
+    static TableEditor createTable(
+            int tableId,
+            String schemaName,
+            String name,
+            List<ColumnSchema> columns,
+            List<String> keyColumnNames,
+            boolean isWritable) {
         TableEditor editor = new TableEditor(tableId, schemaName, name, null);
+        editor.isWritable = isWritable;
         for (ColumnSchema column : columns) {
             boolean nullable = column.nullable() && !keyColumnNames.contains(column.name());
             editor.addColumn(new ColumnSchema(0, column.name(), column.type(), nullable, column.defaultText()));
@@ -76,6 +90,12 @@ public final class TableEditor {
         return editor;
     }
 
+    static TableEditor alterTable(WritableTable table) {
+        TableEditor editor = alterTable(table.definition());
+        editor.isWritable = true;
+        return editor;
+    }
+
     public List<ColumnSchema> getColumns() {
         return List.copyOf(columns);
     }
@@ -95,7 +115,10 @@ public final class TableEditor {
             throw new LivemirrorException(
                     SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
         }
-        if (!column.type().getScalarKind().isColumnKind()) {
+        if (!column.type().getScalarKind().isColumnKind()
+                && !(isWritable
+                        && Set.of(TypeKind.OID, TypeKind.NAME, TypeKind.INTERNAL_CHAR)
+                                .contains(column.type().kind()))) {
             throw LivemirrorException.createUnsupported(
                     "type %s of column \"%s\"".formatted(column.type().formatName(), column.name()));
         }
@@ -259,7 +282,7 @@ public final class TableEditor {
     }
 
     private void setPrimaryKey(List<String> columnNames) {
-        if (columnNames.isEmpty()) {
+        if (columnNames.isEmpty() && !isWritable) {
             throw new LivemirrorException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "table \"" + name + "\" has no PRIMARY KEY, which a mirrored table needs for updates and deletes");
@@ -267,7 +290,7 @@ public final class TableEditor {
         keyColumnIds = resolveKey(columnNames);
     }
 
-    private List<Integer> resolveKey(List<String> columnNames) {
+    List<Integer> resolveKey(List<String> columnNames) {
         if (columnNames.size() > MAX_KEY_COLUMN_COUNT) {
             throw new LivemirrorException(
                     SqlState.TOO_MANY_COLUMNS, "a key can have at most " + MAX_KEY_COLUMN_COUNT + " columns");
@@ -309,7 +332,7 @@ public final class TableEditor {
     }
 
     private void requireUnusedName(String columnName) {
-        if (columnName.equals(SOURCE_COLUMN_NAME)) {
+        if (columnName.equals(SOURCE_COLUMN_NAME) && !isWritable) {
             throw new LivemirrorException(
                     SqlState.DUPLICATE_COLUMN,
                     "column name \"" + columnName + "\" conflicts with a system column name");

@@ -115,7 +115,7 @@ final class TableStatements {
         });
     }
 
-    private void applyAction(TableAction action, TableEditor table, CatalogEditor editor, Consumer<String> notices) {
+    void applyAction(TableAction action, TableEditor table, CatalogEditor editor, Consumer<String> notices) {
         switch (action) {
             case AddColumn add
             when add.ifNotExists() && table.hasColumn(add.column().name()) ->
@@ -192,6 +192,15 @@ final class TableStatements {
                                 + "\" is reused, so it is refused from each pushed source until ALTER TABLE ... SET SOURCE ... MIGRATED AT SEQUENCE");
             }
         }
+    }
+
+    ColumnSchema resolveWritableColumn(ColumnDefinition definition) {
+        ColumnSchema column = resolveColumn(definition, true);
+        if (hasComputedDefault(definition, column.type())) {
+            throw LivemirrorException.createUnsupported(
+                    "a serial type or a function in the default of column \"" + column.name() + "\"");
+        }
+        return column;
     }
 
     private ColumnSchema resolveColumn(ColumnDefinition column, boolean isNewTable) {

@@ -1,7 +1,9 @@
 package io.livemirror.definition.ddl;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -10,7 +12,6 @@ import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.relation.CatalogLookup;
-import io.livemirror.definition.relation.KnownEnums;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.relation.ViewBindings;
 import io.livemirror.execution.expression.EvaluationContext;
@@ -18,7 +19,9 @@ import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.sql.ast.DefinitionStatement.CreateView;
+import io.livemirror.sql.ast.DefinitionStatement.RenameView;
 import io.livemirror.sql.planner.PlannedQuery;
+import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.Relation.Column;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -38,8 +41,7 @@ final class ViewStatements {
 
     static CatalogChange compileCreate(
             CreateView create, SearchPath searchPath, EvaluationContext context, int creatorId) {
-        ViewBinding binding =
-                new ViewBinding(context.getTimeZone().getId(), context.getTransactionTimestampMicros(), List.of());
+
         return new CatalogChange("CREATE VIEW", (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
             String schemaName = CatalogObjects.resolveCreationSchema(catalog, searchPath, create.name());
@@ -48,26 +50,83 @@ final class ViewStatements {
             if (replaced == null && CatalogObjects.hasRelation(catalog, schemaName, name)) {
                 CatalogObjects.reportDuplicate(SqlState.DUPLICATE_TABLE, "relation", name, false, notices);
             }
-            if (!create.select().stalenessHints().isEmpty()) {
-                throw LivemirrorException.createUnsupported("a max_staleness hint in a view");
-            }
-            CatalogLookup.ViewBody body = CatalogLookup.bindViewBody(catalog, searchPath, create.select());
-            ViewDefinition view = new ViewDefinition(
+            ViewDefinition view = defineView(
+                    editor,
                     replaced == null ? editor.allocateId() : replaced.id(),
                     schemaName,
                     name,
-                    resolveColumnNames(create.columnNames(), body.columns()),
-                    create.queryText(),
-                    body.relationIds(),
-                    catalog.features().hasLevel2() ? binding.withReferences(body.references()) : null);
-            view = KnownEnums.recordDefinitions(catalog, view);
-            editor.putView(view);
+                    create,
+                    searchPath,
+                    context);
             if (replaced == null) {
                 editor.initializeRights(view.id(), schemaName, creatorId, false);
-            }
-            checkTotalLength(editor.getCatalog());
-            if (replaced != null) {
+            } else {
                 requireCompatibleReplacement(catalog, editor.getCatalog(), replaced, view);
+            }
+        });
+    }
+
+    static ViewDefinition defineView(
+            CatalogEditor editor,
+            int viewId,
+            String schemaName,
+            String name,
+            CreateView create,
+            SearchPath searchPath,
+            EvaluationContext context) {
+        if (!create.select().stalenessHints().isEmpty()) {
+            throw LivemirrorException.createUnsupported("a max_staleness hint in a view");
+        }
+        Catalog catalog = editor.getCatalog();
+        CatalogLookup.ViewBody body = CatalogLookup.bindViewBody(catalog, searchPath, create.select());
+        body.relationIds().forEach(id -> CatalogObjects.requirePersistent(id, "a view of"));
+        ViewBinding binding =
+                new ViewBinding(context.getTimeZone().getId(), context.getTransactionTimestampMicros(), List.of());
+        ViewDefinition view = new ViewDefinition(
+                viewId,
+                schemaName,
+                name,
+                resolveColumnNames(create.columnNames(), body.columns()),
+                create.queryText(),
+                body.relationIds(),
+                catalog.features().hasLevel2() ? binding.withReferences(body.references()) : null);
+        editor.putView(view);
+        checkTotalLength(editor.getCatalog());
+        return view;
+    }
+
+    /** Other views follow the rename, because their bindings refer to ids. */
+    static CatalogChange compileRename(RenameView rename, String commandTag, SearchPath searchPath) {
+        return new CatalogChange(commandTag, (editor, notices) -> {
+            Catalog catalog = editor.getCatalog();
+            TableStatements.requireLevel3(catalog, "renaming a view");
+            Relation relation = searchPath.findRelation(
+                    catalog, rename.name().schemaName(), rename.name().name());
+            if (relation == null) {
+                CatalogObjects.reportMissing(
+                        SqlState.UNDEFINED_TABLE, "relation", rename.name(), rename.ifExists(), notices);
+                return;
+            }
+            int relationId = CatalogObjects.requireKind(catalog, relation, rename.kind());
+            if (CatalogObjects.hasRelation(catalog, relation.schemaName(), rename.newName())) {
+                CatalogObjects.reportDuplicate(SqlState.DUPLICATE_TABLE, "relation", rename.newName(), false, notices);
+            }
+            ViewDefinition view = catalog.views().get(relationId);
+            if (view != null) {
+                editor.putView(new ViewDefinition(
+                        relationId,
+                        view.schemaName(),
+                        rename.newName(),
+                        view.columnNames(),
+                        view.queryText(),
+                        view.referencedRelationIds(),
+                        view.binding()));
+            } else {
+                WritableTable table =
+                        Objects.requireNonNull(catalog.getWorkspaces().tables().get(relationId));
+                TableEditor tableEditor = TableEditor.alterTable(table);
+                tableEditor.renameTable(rename.newName());
+                editor.putWritableTable(table.withDefinition(tableEditor.build()));
             }
         });
     }
@@ -152,9 +211,8 @@ final class ViewStatements {
             }
         });
         for (PlanNode.TableScan scan : scans) {
-            TableSchema altered = Objects.requireNonNull(
-                            after.tables().get(scan.table().id()))
-                    .schema();
+            TableSchema altered =
+                    Objects.requireNonNull(after.findTableSchema(scan.table().id()));
             for (ColumnSchema column : scan.table().columns()) {
                 int index = altered.findColumnIndex(column.id());
                 if (scan.columnIds().contains(column.id()) && index >= 0) {
@@ -216,7 +274,7 @@ final class ViewStatements {
                 && columns.subList(0, prefix.size()).equals(prefix);
     }
 
-    private static List<String> resolveColumnNames(List<String> declaredNames, List<Column> columns) {
+    static List<String> resolveColumnNames(List<String> declaredNames, List<Column> columns) {
         if (declaredNames.size() > columns.size()) {
             throw new LivemirrorException(
                     SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");

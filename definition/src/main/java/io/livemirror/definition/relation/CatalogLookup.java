@@ -3,6 +3,7 @@ package io.livemirror.definition.relation;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ViewBinding;
@@ -60,7 +61,7 @@ public final class CatalogLookup implements RelationLookup {
     record WrittenName(@Nullable String schemaName, String name) {}
 
     public CatalogLookup(Catalog catalog, SearchPath searchPath, IntFunction<RelationStatistics> statistics) {
-        this(catalog, (schemaName, name) -> searchPath.findRelation(catalog, schemaName, name), statistics);
+        this(catalog, (schemaName, name) -> searchPath.findUniqueRelation(catalog, schemaName, name), statistics);
     }
 
     private CatalogLookup(Catalog catalog, NameResolver resolver, IntFunction<RelationStatistics> statistics) {
@@ -86,7 +87,7 @@ public final class CatalogLookup implements RelationLookup {
                 catalog,
                 (schemaName, name) -> {
                     Relation relation = findRelation(schemaName, name);
-                    return relation instanceof Relation.MirroredTable table
+                    return relation instanceof Relation.MirroredTable table && !table.isWritable()
                             ? new Relation.MirroredTable(table.schema(), table.shardKeyColumnIds(), null)
                             : relation;
                 },
@@ -209,7 +210,8 @@ public final class CatalogLookup implements RelationLookup {
 
     @Override
     public RelationStatistics getStatistics(int tableId) {
-        return statistics.apply(tableId);
+        WritableTable writable = catalog.getWorkspaces().tables().get(tableId);
+        return writable == null ? statistics.apply(tableId) : new RelationStatistics(writable.countRows(), Map.of());
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.cluster.catalog.Workspaces;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -17,6 +19,9 @@ import io.livemirror.system.SystemTables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +60,15 @@ public final class MetadataCache {
         catalog.tables().values().stream()
                 .filter(table ->
                         !catalog.bindings().getOrigin(table.schema().id()).isHiddenFrom(activeSources))
-                .forEach(table -> relations.add(describeTable(HiddenColumns.removeFrom(table.schema()), access)));
-        catalog.views().values().forEach(view -> relations.add(describeView(catalog, view, access)));
+                .forEach(table ->
+                        relations.add(describeTable(catalog, HiddenColumns.removeFrom(table.schema()), access)));
+        catalog.getWorkspaces()
+                .tables()
+                .values()
+                .forEach(table -> relations.add(describeTable(catalog, table.getSchema(), access)));
+        catalog.views().values().stream()
+                .filter(view -> !view.schemaName().equals(WritableTable.QUERY_SCHEMA_NAME))
+                .forEach(view -> relations.add(describeView(catalog, view, access)));
         return new DatabaseMetadata(
                 Catalog.DEFAULT_NAME,
                 Stream.concat(SearchPath.BUILT_IN_SCHEMA_NAMES.stream(), catalog.schemaNames().stream())
@@ -69,22 +81,57 @@ public final class MetadataCache {
                 access.describeSchemas());
     }
 
-    private static RelationMetadata describeTable(TableSchema table, AccessLists access) {
+    private static RelationMetadata describeTable(Catalog catalog, TableSchema table, AccessLists access) {
         List<Attribute> attributes = table.columns().stream()
                 .map(column -> new Attribute(column.name(), column.type(), column.nullable(), column.defaultText()))
                 .toList();
         List<Integer> keyNumbers = Arrays.stream(table.findKeyColumnIndexes())
                 .mapToObj(index -> index + 1)
                 .toList();
+        WritableTable writable = catalog.getWorkspaces().tables().get(table.id());
+        ViewDefinition query = writable == null ? null : catalog.views().get(writable.viewId());
+        List<RelationMetadata.Index> indexes = writable == null
+                ? List.of()
+                : writable.indexes().stream()
+                        .map(index -> new RelationMetadata.Index(
+                                index.name(),
+                                index.isUnique(),
+                                index.columnIds().stream()
+                                        .map(id -> table.columns()
+                                                .get(table.findColumnIndex(id))
+                                                .name())
+                                        .toList()))
+                        .toList();
         return new RelationMetadata(
                 getOid(table.id()),
                 table.schemaName(),
                 table.name(),
                 attributes,
                 keyNumbers,
-                null,
-                List.of(),
-                access.describeRelation(table.id()));
+                query == null ? null : query.queryText(),
+                query == null ? List.of() : listReferencedOids(query),
+                access.describeRelation(table.id()),
+                new RelationMetadata.Details(
+                        query != null,
+                        collectComments(catalog, table.id(), id -> table.findColumnIndex(id) + 1),
+                        indexes));
+    }
+
+    private static List<Long> listReferencedOids(ViewDefinition view) {
+        return view.referencedRelationIds().stream().map(MetadataCache::getOid).toList();
+    }
+
+    /** {@code attributeNumbers} maps a column's id to its number, or to 0 if it has been dropped. */
+    private static Map<Integer, String> collectComments(
+            Catalog catalog, int relationId, IntUnaryOperator attributeNumbers) {
+        Map<Integer, String> comments = new TreeMap<>();
+        for (Workspaces.Comment comment : catalog.getWorkspaces().comments()) {
+            if (comment.relationId() == relationId
+                    && (comment.columnId() == 0 || attributeNumbers.applyAsInt(comment.columnId()) > 0)) {
+                comments.put(attributeNumbers.applyAsInt(comment.columnId()), comment.text());
+            }
+        }
+        return comments;
     }
 
     private static RelationMetadata describeView(Catalog catalog, ViewDefinition view, AccessLists access) {
@@ -109,8 +156,9 @@ public final class MetadataCache {
                 attributes,
                 List.of(),
                 view.queryText(),
-                view.referencedRelationIds().stream().map(MetadataCache::getOid).toList(),
-                access.describeRelation(view.id()));
+                listReferencedOids(view),
+                access.describeRelation(view.id()),
+                new RelationMetadata.Details(false, collectComments(catalog, view.id(), id -> id), List.of()));
     }
 
     private static DatabaseMetadata.Role describeRole(Catalog catalog, RoleDefinition role) {

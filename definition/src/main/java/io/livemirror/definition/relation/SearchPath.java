@@ -6,6 +6,9 @@ import io.livemirror.cluster.catalog.Namespace;
 import io.livemirror.cluster.catalog.RoleRights;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.sql.pgcatalog.PgCatalog;
 import io.livemirror.sql.pgcatalog.VirtualRelation;
 import io.livemirror.sql.relation.Relation;
@@ -44,20 +47,39 @@ public record SearchPath(List<String> schemaNames) {
                 .toList();
     }
 
-    /** Returns the relation or null. As in PostgreSQL, pg_catalog comes first unless the path lists it. */
+    /** Returns the relation or null. As in PostgreSQL, pg_temp and pg_catalog come first unless the path lists them. */
     public @Nullable Relation findRelation(Catalog catalog, @Nullable String schemaName, String name) {
         if (schemaName != null) {
             return findInSchema(catalog, schemaName, name);
         }
-        Relation relation =
-                schemaNames.contains(PgCatalog.SCHEMA_NAME) ? null : findInSchema(catalog, PgCatalog.SCHEMA_NAME, name);
+        Relation relation = null;
+        for (String implicitName : List.of(WritableTable.TEMPORARY_SCHEMA_NAME, PgCatalog.SCHEMA_NAME)) {
+            if (relation == null && !schemaNames.contains(implicitName)) {
+                relation = findInSchema(catalog, implicitName, name);
+            }
+        }
         for (int index = 0; relation == null && index < schemaNames.size(); index++) {
             relation = findInSchema(catalog, schemaNames.get(index), name);
         }
         return relation;
     }
 
-    /** Returns the catalog id of a mirrored table or a view, or 0 for a built-in relation. */
+    /** Like {@link #findRelation}, but fails if a source has since created a table with the name of a writable one. */
+    @Nullable
+    Relation findUniqueRelation(Catalog catalog, @Nullable String schemaName, String name) {
+        Relation relation = findRelation(catalog, schemaName, name);
+        if (relation instanceof Relation.MirroredTable table
+                && table.isWritable()
+                && catalog.findTable(table.schemaName(), name) != null) {
+            throw new LivemirrorException(
+                    SqlState.AMBIGUOUS_ALIAS,
+                    "a writable and a mirrored table are both named \"%s\"; ALTER TABLE ... RENAME TO renames the writable one"
+                            .formatted(table.schema().formatName()));
+        }
+        return relation;
+    }
+
+    /** Returns the catalog id of a table or a view, or 0 for a built-in relation. */
     public static int getRelationId(Catalog catalog, Relation relation) {
         return switch (relation) {
             case Relation.MirroredTable table -> table.schema().id();
@@ -76,6 +98,10 @@ public record SearchPath(List<String> schemaNames) {
                     : PgCatalog.RELATIONS.get(qualifiedName);
             return relation == null ? null : relation.getTable();
         }
+        WritableTable writable = catalog.getWorkspaces().findTable(schemaName, name);
+        if (writable != null) {
+            return createRelation(writable);
+        }
         TableDefinition table = catalog.findTable(schemaName, name);
         if (table != null) {
             return createRelation(table);
@@ -87,5 +113,9 @@ public record SearchPath(List<String> schemaNames) {
     static Relation.MirroredTable createRelation(TableDefinition table) {
         return new Relation.MirroredTable(
                 HiddenColumns.removeFrom(table.schema()), table.shardKeyColumnIds(), table.referenceSourceName());
+    }
+
+    static Relation.MirroredTable createRelation(WritableTable table) {
+        return new Relation.MirroredTable(table.getSchema(), List.of(), null, true);
     }
 }

@@ -7,6 +7,7 @@ import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -68,9 +69,11 @@ public final class ViewBindings {
         switch (relation) {
             case Relation.MirroredTable table -> {
                 // A connector's first connection after the upgrade to 0.3.0 corrects the types of text columns.
-                boolean hasFinalTypes =
-                        catalog.bindings().origins().containsKey(table.schema().id())
-                                || catalog.sources().values().stream().allMatch(source -> source.origin() == null);
+                boolean hasFinalTypes = table.isWritable()
+                        || catalog.bindings()
+                                .origins()
+                                .containsKey(table.schema().id())
+                        || catalog.sources().values().stream().allMatch(source -> source.origin() == null);
                 for (ColumnSchema column : table.schema().columns()) {
                     boolean isTypeKnown =
                             hasFinalTypes || !column.type().getStoredType().equals(DataType.TEXT);
@@ -135,6 +138,10 @@ public final class ViewBindings {
         TableDefinition table = catalog.tables().get(relationId);
         if (table != null) {
             return SearchPath.createRelation(table);
+        }
+        WritableTable writable = catalog.getWorkspaces().tables().get(relationId);
+        if (writable != null) {
+            return SearchPath.createRelation(writable);
         }
         ViewDefinition inner = catalog.views().get(relationId);
         return inner == null ? null : createRelation(catalog, inner);

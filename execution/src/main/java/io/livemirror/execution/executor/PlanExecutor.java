@@ -57,6 +57,7 @@ import io.livemirror.execution.plan.PlanNode.With;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.plan.SortKey;
+import io.livemirror.execution.scan.GatewayTables;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scan.TableScans;
 import java.util.IdentityHashMap;
@@ -227,11 +228,19 @@ public final class PlanExecutor {
         }
     }
 
-    private static void executeScan(TableScan scan, NodeRun run) {
+    private void executeScan(TableScan scan, NodeRun run) {
         List<ColumnFilter> filters = run.filters().stream()
                 .map(filter -> filter.adaptToScan(scan.filter()))
                 .toList();
-        run.outputMorsels(TableScans.open(scan, run.scope().sources(), filters, run.context()));
+        List<PinnedSource> sources = gateway == null
+                ? run.scope().sources()
+                : List.of(new PinnedSource(
+                        0,
+                        "",
+                        runtime.evaluationContext()
+                                .getService(GatewayTables.class)
+                                .pinTable(scan.table().id())));
+        run.outputMorsels(TableScans.open(scan, sources, filters, run.context()));
     }
 
     private static void executeValues(Values values, NodeRun run) {

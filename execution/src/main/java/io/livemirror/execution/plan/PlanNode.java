@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "@node")
 public sealed interface PlanNode {
     /**
-     * Reads a mirrored table. It must be below a {@link Gather}.
+     * Reads a mirrored table in a fragment, or a writable table on the gateway.
      *
      * @param columnIds the columns to read, which may include {@link #SOURCE_COLUMN_ID}
      * @param outputColumnCount how many of the leading {@code columnIds} are output; the rest only serve the filter

@@ -1,11 +1,14 @@
 package io.livemirror.pgwire.server;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.pgwire.protocol.FrontendMessage;
 import io.livemirror.pgwire.protocol.MessageReader;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.security.GeneralSecurityException;
@@ -30,7 +33,7 @@ final class ClientSocket {
         this.socket = socket;
         input = new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES);
         reader = new MessageReader(input);
-        responses = new ResponseEncoder(socket.getOutputStream());
+        responses = new ResponseEncoder(socket.getOutputStream(), this::readCopyData);
     }
 
     ResponseEncoder getResponses() {
@@ -78,6 +81,34 @@ final class ClientSocket {
             return reader.readMessage(maxMessageBytes, reserveMemory);
         } finally {
             inputLock.unlock();
+        }
+    }
+
+    /** Returns the next data of COPY FROM, or null at its end. */
+    private byte @Nullable [] readCopyData() {
+        try {
+            while (true) {
+                FrontendMessage message = readMessage(MessageReader.MAX_MESSAGE_BYTES, 0, _ -> {});
+                switch (message.getType()) {
+                    case 'd' -> {
+                        return message.readRemainingBytes();
+                    }
+                    case 'c' -> {
+                        return null;
+                    }
+                    case 'f' ->
+                        throw new LivemirrorException(
+                                SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.readString());
+                    // A client can send Flush and Sync before it learns that its statement is a COPY.
+                    case 'H', 'S' -> {}
+                    default ->
+                        throw new LivemirrorException(
+                                SqlState.PROTOCOL_VIOLATION,
+                                "unexpected message type %d during COPY from stdin".formatted((int) message.getType()));
+                }
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 

@@ -16,6 +16,8 @@ import io.livemirror.sql.relation.Relation.Column;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes every message that the server sends (https://www.postgresql.org/docs/current/protocol-message-formats.html). */
 final class ResponseEncoder implements ResultReceiver {
@@ -28,9 +30,11 @@ final class ResponseEncoder implements ResultReceiver {
     private static final long EXPORT_ROW_COUNT = 100_000;
 
     private final MessageWriter writer;
+    private final Supplier<byte @Nullable []> copyInput;
     private long replyRowCount;
 
-    ResponseEncoder(OutputStream output) {
+    ResponseEncoder(OutputStream output, Supplier<byte @Nullable []> copyInput) {
+        this.copyInput = copyInput;
         writer = new MessageWriter(output);
     }
 
@@ -148,7 +152,18 @@ final class ResponseEncoder implements ResultReceiver {
 
     @Override
     public void onCopyStart(boolean isBinary, int columnCount) {
-        OutputBuffer message = writer.startMessage('H');
+        writeCopyResponse('H', isBinary, columnCount);
+    }
+
+    @Override
+    public Supplier<byte @Nullable []> startCopyInput(boolean isBinary, int columnCount) {
+        writeCopyResponse('G', isBinary, columnCount);
+        flush();
+        return copyInput;
+    }
+
+    private void writeCopyResponse(char type, boolean isBinary, int columnCount) {
+        OutputBuffer message = writer.startMessage(type);
         message.putByte(isBinary ? 1 : 0);
         message.putShort(columnCount);
         for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {

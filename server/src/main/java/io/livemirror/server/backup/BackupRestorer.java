@@ -102,7 +102,7 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         }
         // Another backup's objects can have the same names. Its marker goes last, in case this is interrupted too.
         for (String key : keys) {
-            if (!markerKeys.contains(key) && key.matches("(sources|restored|postgres|secrets)/.*")) {
+            if (!markerKeys.contains(key) && key.matches("(sources|workspaces|restored|postgres|secrets)/.*")) {
                 target.delete(key);
             }
         }

@@ -1,6 +1,10 @@
 package io.livemirror.server.backup;
 
 import io.livemirror.cluster.backup.BackupService;
+import io.livemirror.cluster.catalog.TableFile;
+import io.livemirror.core.file.CheckedFile;
+import io.livemirror.core.file.DataFile;
+import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.object.ObjectVerifier;
 import java.io.IOException;
@@ -19,10 +23,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 
 /** Reads the objects of sources in parallel. */
 final class ObjectCopier {
     private static final int THREAD_COUNT = 16;
+
+    /** Matches the key in a cluster and in a backup. */
+    private static final Pattern TABLE_FILE_PATTERN = Pattern.compile("(^|/)" + TableFile.KEY_PREFIX);
 
     private ObjectCopier() {}
 
@@ -74,7 +82,12 @@ final class ObjectCopier {
                 }
             } while (chunk.capacity() == BackupService.CHUNK_BYTES);
             MemorySegment content = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
-            ObjectVerifier.verifyObject(key, content);
+            if (TABLE_FILE_PATTERN.matcher(key).find()) {
+                DataFile.open(new CheckedFile(ReadableFile.wrapSegment(content), key))
+                        .verifyChecksums();
+            } else {
+                ObjectVerifier.verifyObject(key, content);
+            }
             return consumer.apply(content);
         }
     }

@@ -26,6 +26,8 @@ import io.livemirror.cluster.recovery.StoredSnapshots;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.cluster.source.host.SourceNode;
+import io.livemirror.cluster.workspace.TableFileCollector;
+import io.livemirror.cluster.workspace.TableFileStore;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.libc.ThreadPriority;
@@ -192,6 +194,8 @@ final class Node {
                 config.node().id(),
                 new ConnectorServices(catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
+        TableFileStore tableFiles =
+                addService(new TableFileStore(config.node().id(), objectStore, storage.getBufferPool()));
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs,
                 propagator,
@@ -200,6 +204,7 @@ final class Node {
                 transport,
                 resources,
                 connectors,
+                tableFiles,
                 Clock.SYSTEM,
                 security != null)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
@@ -211,7 +216,9 @@ final class Node {
         SourceRecovery recovery =
                 RecoveryService.start(catalogs, peerCalls, host, new StoredSnapshots(objectStore, storage));
 
-        BackupService backups = addService(new BackupService(catalogs, objectStore, storage, peerCalls, host));
+        BackupService backups =
+                addService(new BackupService(catalogs, objectStore, storage, peerCalls, host, tableFiles));
+        addService(new TableFileCollector(tableFiles, catalogs, peerCalls).startCollecting());
         Administration administration =
                 new Administration(catalogs, recovery, replacement, backups, host::discardUnreadableRows);
         startListeners(

@@ -1,5 +1,6 @@
 package io.livemirror.sql.ast;
 
+import io.livemirror.sql.relation.Relation;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,19 @@ public sealed interface DefinitionStatement extends Statement {
     enum ObjectKind {
         TABLE,
         VIEW,
+        MATERIALIZED_VIEW,
+        INDEX,
         SOURCE,
         SCHEMA,
-        ROLE
+        ROLE;
+
+        public String formatKeywords() {
+            return name().replace('_', ' ');
+        }
+
+        public boolean hasSchema() {
+            return this != SOURCE && this != SCHEMA && this != ROLE;
+        }
     }
 
     record ColumnDefinition(
@@ -35,15 +46,40 @@ public sealed interface DefinitionStatement extends Statement {
             boolean ifNotExists,
             List<ColumnDefinition> columns,
             List<String> primaryKey,
-            List<String> shardKey)
+            List<String> shardKey,
+            boolean isTemporary,
+            List<List<String>> uniqueKeys,
+            boolean hasCheckOrForeignKey)
             implements DefinitionStatement {}
+
+    /** The definition that {@code create} needs, once its query's {@code columns} are known. */
+    record CreateResultTable(WriteStatement.CreateTableAs create, List<Relation.Column> columns)
+            implements DefinitionStatement {}
+
+    record CreateIndex(
+            @Nullable String name, boolean isUnique, boolean ifNotExists, QualifiedName table, List<String> columnNames)
+            implements DefinitionStatement {}
+
+    /** ALTER VIEW or ALTER MATERIALIZED VIEW with RENAME TO. */
+    record RenameView(ObjectKind kind, QualifiedName name, boolean ifExists, String newName)
+            implements DefinitionStatement {}
+
+    /** COMMENT ON a relation of {@code kind}, or on a column of any relation if that is null. An empty text removes it. */
+    record SetComment(
+            @Nullable ObjectKind kind,
+            QualifiedName name,
+            @Nullable String columnName,
+            String text) implements DefinitionStatement {}
+
+    /** {@code ALTER SCHEMA schemaName SET (quota = size)}. */
+    record SetQuota(String schemaName, String size) implements DefinitionStatement {}
 
     record AlterTable(QualifiedName name, boolean ifExists, List<TableAction> actions) implements DefinitionStatement {}
 
     /** One action of ALTER TABLE. */
     sealed interface TableAction {}
 
-    record AddColumn(ColumnDefinition column, boolean ifNotExists) implements TableAction {}
+    record AddColumn(ColumnDefinition column, boolean ifNotExists, boolean hasConstraint) implements TableAction {}
 
     record DropColumn(String columnName, boolean ifExists) implements TableAction {}
 

@@ -1,5 +1,6 @@
 package io.livemirror.sql.ast;
 
+import io.livemirror.core.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,9 @@ public sealed interface ExpressionNode {
     record Subquery(SubqueryKind kind, Query query, int position) implements ExpressionNode {}
 
     record Cast(ExpressionNode operand, TypeName type, int position) implements ExpressionNode {}
+
+    /** The conversion of a value to its target column's type. It has no syntax. */
+    record AssignmentCast(ExpressionNode operand, DataType type, int position) implements ExpressionNode {}
 
     record Collate(ExpressionNode operand, String collation, int position) implements ExpressionNode {}
 

@@ -1,5 +1,6 @@
 package io.livemirror.sql.ast;
 
+import io.livemirror.core.type.DataType;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ public record Query(
     public record GroupBy(List<List<ExpressionNode>> sets, boolean distinct) {}
 
     public record ValuesBody(List<List<ExpressionNode>> rows) implements Body {}
+
+    /** The rows of INSERT's {@code query}, converted to the first of {@code types}, or to all if {@code requiresAllTypes}. */
+    public record AssignedBody(Query query, List<DataType> types, boolean requiresAllTypes) implements Body {}
 
     public enum SetOperator {
         UNION,

@@ -3,9 +3,14 @@ package io.livemirror.sql.ast;
 import java.util.List;
 import java.util.Map;
 
-/** A SQL statement. The parser itself refuses writes (25006) and other unsupported statements (0A000). */
+/** A SQL statement. The parser itself refuses unsupported statements (0A000). */
 public sealed interface Statement
-        permits Statement.Select, Statement.Explain, Statement.CopyTo, DefinitionStatement, SessionStatement {
+        permits Statement.Select,
+                Statement.Explain,
+                Statement.CopyTo,
+                DefinitionStatement,
+                SessionStatement,
+                WriteStatement {
     /**
      * SELECT, VALUES or TABLE.
      *

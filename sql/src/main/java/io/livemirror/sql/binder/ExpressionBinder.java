@@ -141,6 +141,8 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
             case SubqueryComparison comparison -> new SubqueryBinder(this).bindComparison(comparison);
             case Subquery subquery -> new SubqueryBinder(this).bindSubquery(subquery);
             case Cast cast -> bindCast(cast);
+            case ExpressionNode.AssignmentCast cast ->
+                Coercions.coerceForAssignment(bindExpression(cast.operand()), cast.type());
             case Collate collate -> bindCollate(collate);
             case Case conditional -> new ConditionalBinder(this).bindCase(conditional);
             case ArrayConstructor array -> ExpressionResolver.resolveArray(bindExpressions(array.elements()), null);

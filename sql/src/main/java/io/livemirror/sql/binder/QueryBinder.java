@@ -15,6 +15,7 @@ import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.ast.Query.ValuesBody;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
 import io.livemirror.sql.logical.LogicalOperator.SetOperation;
@@ -52,9 +53,27 @@ final class QueryBinder {
         return switch (query.body()) {
             case SelectBody select ->
                 new SelectBinder(context, select, scope).bindSelect(query.orderBy(), keepsUnknown);
+            case Query.AssignedBody assigned -> bindAssignedRows(assigned, scope);
             case ValuesBody values -> bindOrderBy(query, bindValues(values, scope), scope);
             case Query.SetOperation operation -> bindOrderBy(query, bindSetOperation(operation, scope), scope);
         };
+    }
+
+    private BoundQuery bindAssignedRows(Query.AssignedBody body, Scope scope) {
+        BoundQuery input = bindQuery(body.query(), scope, true);
+        WriteQueries.checkValueCount(input.columns().size(), body.types().size(), body.requiresAllTypes());
+        List<Assignment> assignments = new ArrayList<>();
+        List<NamedColumn> columns = new ArrayList<>();
+        for (NamedColumn column : input.columns()) {
+            Expression value = Coercions.coerceForAssignment(
+                    column.getScalarValue(), body.types().get(columns.size()));
+            columns.add(NamedColumn.of(column.name(), context.materializeValue(value, input.plan(), assignments)));
+        }
+        return new BoundQuery(
+                assignments.isEmpty()
+                        ? input.plan()
+                        : LogicalNode.of(new LogicalOperator.Compute(assignments), input.plan()),
+                columns);
     }
 
     private BoundQuery bindValues(ValuesBody body, Scope scope) {

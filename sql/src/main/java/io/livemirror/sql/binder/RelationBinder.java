@@ -10,6 +10,7 @@ import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.scan.GatewayTables;
 import io.livemirror.sql.ast.FromItem;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.binder.FromBinder.BoundFrom;
@@ -24,6 +25,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Binds a name in a FROM clause to a WITH query, a table or a view, and records what the query reads of it. */
 final class RelationBinder {
@@ -62,6 +64,8 @@ final class RelationBinder {
             relation = enclosingView.addDroppedColumns(mirroredTable, reference);
         }
         BoundQuery query = switch (relation) {
+            case Relation.MirroredTable writableTable
+            when writableTable.isWritable() -> bindWritableTable(writableTable.schema());
             case Relation.MirroredTable mirroredTable -> bindMirroredTable(mirroredTable);
             case Relation.VirtualTable virtualTable -> bindVirtualTable(virtualTable);
             case Relation.View view -> bindView(view, name.position());
@@ -92,18 +96,52 @@ final class RelationBinder {
         columns.add(new NamedColumn(
                 SOURCE_COLUMN_NAME, context.allocator.allocateColumn(DataType.TEXT), List.of(), true, () -> {}));
         Scan scan = new Scan(table, context.getLookup().getStatistics(schema.id()), getReferences(columns));
-        List<ColumnReference> primaryKey = scan.findColumns(schema.keyColumnIds());
-        if (!primaryKey.isEmpty()) {
-            scan.columns()
-                    .subList(0, schema.columns().size())
-                    .forEach(column -> context.primaryKeys.put(column.index(), primaryKey));
-        }
+        recordPrimaryKey(scan);
         String referenceSourceName = table.referenceSourceName();
         List<Expression> conjuncts = referenceSourceName == null
                 ? List.of()
                 : List.of(new Expression.Comparison(
                         ComparisonOperator.EQUAL, scan.getSourceColumn(), Literal.ofText(referenceSourceName)));
         return new BoundQuery(LogicalNode.of(scan).addFilter(conjuncts), columns);
+    }
+
+    private BoundQuery bindWritableTable(TableSchema schema) {
+        List<NamedColumn> columns = new ArrayList<>();
+        schema.columns().forEach(column -> columns.add(createColumn(column.name(), column.type())));
+        columns.add(new NamedColumn(
+                GatewayTables.ROW_ID_COLUMN.name(),
+                context.allocator.allocateColumn(DataType.BIGINT),
+                List.of(),
+                true,
+                () -> {}));
+        TableSchema scanned = new TableSchema(
+                schema.id(),
+                schema.version(),
+                schema.schemaName(),
+                schema.name(),
+                Stream.concat(schema.columns().stream(), Stream.of(GatewayTables.ROW_ID_COLUMN))
+                        .toList(),
+                schema.keyColumnIds());
+        // A scan ends with the source column, which no name refers to here.
+        Scan scan = new Scan(
+                new Relation.MirroredTable(scanned, List.of(), null, true),
+                context.getLookup().getStatistics(schema.id()),
+                Stream.concat(
+                                getReferences(columns).stream(),
+                                Stream.of(context.allocator.allocateColumn(DataType.TEXT)))
+                        .toList());
+        recordPrimaryKey(scan);
+        return new BoundQuery(LogicalNode.of(scan), columns);
+    }
+
+    private void recordPrimaryKey(Scan scan) {
+        TableSchema schema = scan.table().schema();
+        List<ColumnReference> primaryKey = scan.findColumns(schema.keyColumnIds());
+        if (!primaryKey.isEmpty()) {
+            scan.columns()
+                    .subList(0, schema.columns().size())
+                    .forEach(column -> context.primaryKeys.put(column.index(), primaryKey));
+        }
     }
 
     private BoundQuery bindVirtualTable(Relation.VirtualTable table) {

@@ -108,7 +108,8 @@ public final class ViewExpansion {
                         columns,
                         schema.keyColumnIds()),
                 table.shardKeyColumnIds(),
-                table.referenceSourceName());
+                table.referenceSourceName(),
+                table.isWritable());
     }
 
     /** Returns an id that no table has if no single column has the values of {@code column}. */

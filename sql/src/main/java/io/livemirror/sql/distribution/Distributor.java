@@ -97,7 +97,8 @@ public final class Distributor {
             return placeOnGateway(node);
         }
         return switch (node.getOperator()) {
-            case Scan scan ->
+            case Scan scan
+            when !scan.table().isWritable() ->
                 new RowDistribution(
                         node, true, List.of(new SourceKey(scan.getSourceColumn(), false)), null, NodeKeys.ofScan(scan));
             case Filter filter ->

@@ -14,14 +14,18 @@ import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
 import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
+import io.livemirror.sql.ast.DefinitionStatement.RenameView;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.RoleOptions;
+import io.livemirror.sql.ast.DefinitionStatement.SetComment;
+import io.livemirror.sql.ast.DefinitionStatement.SetQuota;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceOptions;
 import io.livemirror.sql.ast.DefinitionStatement.SourceDatabase;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.SessionStatement;
 import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.ast.WriteStatement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,8 +49,10 @@ final class DefinitionParser {
 
     /** Returns null, having read nothing, if the next statement is of another kind. */
     @Nullable
-    DefinitionStatement parseStatement() {
-        if (tokens.accept("create")) {
+    Statement parseStatement() {
+        if (tokens.accept("comment", "on")) {
+            return parseComment();
+        } else if (tokens.accept("create")) {
             return parseCreate();
         } else if (tokens.accept("alter")) {
             return parseAlter();
@@ -60,14 +66,25 @@ final class DefinitionParser {
         return null;
     }
 
-    private DefinitionStatement parseCreate() {
+    private Statement parseCreate() {
         boolean orReplace = tokens.accept("or", "replace");
         if (tokens.accept("view")) {
             return parseCreateView(orReplace);
         } else if (orReplace) {
             throw tokens.createUnsupportedClause("CREATE OR REPLACE");
-        } else if (tokens.accept("table")) {
-            return tables.parseCreateTable();
+        } else if (tokens.accept("table") || tokens.accept("unlogged", "table")) {
+            return parseCreateTable(false, false);
+        } else if (tokens.accept("temp", "table")
+                || tokens.accept("temporary", "table")
+                || tokens.accept("local", "temporary", "table")
+                || tokens.accept("local", "temp", "table")) {
+            return parseCreateTable(true, false);
+        } else if (tokens.accept("materialized", "view")) {
+            return parseCreateTable(false, true);
+        } else if (tokens.accept("index")) {
+            return tables.parseCreateIndex(false);
+        } else if (tokens.accept("unique", "index")) {
+            return tables.parseCreateIndex(true);
         } else if (tokens.accept("source")) {
             return parseCreateSource();
         } else if (tokens.accept("schema")) {
@@ -84,6 +101,73 @@ final class DefinitionParser {
             return new CreateRole(tokens.readIdentifier(), parseRoleOptions(defaultLogin, groupNames), groupNames);
         }
         throw tokens.createUnsupportedClause("CREATE");
+    }
+
+    private Statement parseCreateTable(boolean isTemporary, boolean isMaterializedView) {
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        QualifiedName name = tokens.readQualifiedName();
+        boolean hasNameList = tokens.isAt("(")
+                && (tokens.peekToken(2).is(",") || tokens.peekToken(2).is(")"));
+        if (!isMaterializedView && !hasNameList && !tokens.isAt("as")) {
+            return tables.parseCreateTable(name, ifNotExists, isTemporary);
+        }
+        List<String> columnNames = tokens.readOptionalColumnNames();
+        if (!tokens.accept("as") || tokens.isAt("execute")) {
+            throw tokens.createUnsupportedClause("CREATE TABLE ...");
+        }
+        Token first = tokens.peekToken();
+        CreateView query = new CreateView(name, false, columnNames, selectParser.get(), tokens.getTextFrom(first));
+        boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+        if (isMaterializedView && !withData) {
+            throw tokens.createUnsupported("a materialized view WITH NO DATA");
+        }
+        return new WriteStatement.CreateTableAs(query, isTemporary, isMaterializedView, ifNotExists, withData);
+    }
+
+    private DefinitionStatement parseComment() {
+        if (tokens.accept("column")) {
+            int position = tokens.getPosition();
+            List<String> parts = new ArrayList<>(List.of(tokens.readIdentifier()));
+            do {
+                tokens.expect(".");
+                parts.add(tokens.readLabel());
+            } while (tokens.isAt("."));
+            String columnName = parts.removeLast();
+            String relationName = parts.removeLast();
+            return new SetComment(
+                    null,
+                    new QualifiedName(parts.isEmpty() ? null : parts.getLast(), relationName, position),
+                    columnName,
+                    readCommentText());
+        }
+        if (!tokens.isAt("table") && !tokens.isAt("view") && !tokens.isAt("materialized")) {
+            throw tokens.createUnsupportedClause("COMMENT ON");
+        }
+        return new SetComment(tokens.readEnum(ObjectKind.class), tokens.readQualifiedName(), null, readCommentText());
+    }
+
+    private String readCommentText() {
+        tokens.expect("is");
+        return tokens.accept("null") ? "" : tokens.readString();
+    }
+
+    private DefinitionStatement parseAlterView() {
+        ObjectKind kind = tokens.readEnum(ObjectKind.class);
+        boolean ifExists = tokens.accept("if", "exists");
+        QualifiedName name = tokens.readQualifiedName();
+        if (!tokens.accept("rename", "to")) {
+            throw tokens.createUnsupportedClause("ALTER VIEW ...");
+        }
+        return new RenameView(kind, name, ifExists, tokens.readIdentifier());
+    }
+
+    private DefinitionStatement parseAlterSchema(String name) {
+        if (!tokens.accept("set", "(", "quota", "=")) {
+            throw tokens.createUnsupportedClause("ALTER SCHEMA ...");
+        }
+        SetQuota statement = new SetQuota(name, tokens.readString());
+        tokens.expect(")");
+        return statement;
     }
 
     private DefinitionStatement parseCreateView(boolean orReplace) {
@@ -148,6 +232,10 @@ final class DefinitionParser {
             return privileges.parseDefaultPrivileges();
         } else if (tokens.accept("table")) {
             return tables.parseAlterTable();
+        } else if (tokens.isAt("view") || tokens.isAt("materialized", "view")) {
+            return parseAlterView();
+        } else if (tokens.accept("schema")) {
+            return parseAlterSchema(tokens.readIdentifier());
         } else if (tokens.accept("source")) {
             return parseAlterSource(tokens.readIdentifier());
         } else if (tokens.acceptAny("role", "user")) {
@@ -213,7 +301,7 @@ final class DefinitionParser {
             throw tokens.createUnsupportedClause("DROP");
         }
         boolean ifExists = tokens.accept("if", "exists");
-        List<QualifiedName> names = privileges.readObjectNames(kind == ObjectKind.TABLE || kind == ObjectKind.VIEW);
+        List<QualifiedName> names = privileges.readObjectNames(kind.hasSchema());
         return new Drop(kind, names, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
     }
 }

@@ -85,12 +85,17 @@ final class QueryParser {
 
     Query parseQuery() {
         int savedDepth = tokens.increaseDepth();
-        With with = tokens.accept("with")
-                ? new With(tokens.accept("recursive"), tokens.readList(this::parseCommonTable))
-                : null;
+        With with = parseWith();
         Query query = parseClauses(with, parseUnion());
         tokens.restoreDepth(savedDepth);
         return query;
+    }
+
+    @Nullable
+    With parseWith() {
+        return tokens.accept("with")
+                ? new With(tokens.accept("recursive"), tokens.readList(this::parseCommonTable))
+                : null;
     }
 
     private CommonTable parseCommonTable() {
@@ -150,7 +155,7 @@ final class QueryParser {
         } else if (tokens.accept("table")) {
             return createTableQuery(tokens.readQualifiedName(), List.of());
         } else if (tokens.peekToken().isAnyOf(WRITE_KEYWORDS)) {
-            throw tokens.createReadOnlyError(tokens.peekToken().text());
+            throw tokens.createUnsupportedClause("a query that contains");
         }
         tokens.expect("select");
         return Query.of(parseSelect());
@@ -180,7 +185,7 @@ final class QueryParser {
                 || next.isAnyOf(CONTINUATION_KEYWORDS);
         List<SelectItem> items = isEmpty && !distinct ? List.of() : tokens.readList(this::parseSelectItem);
         if (tokens.isAt("into")) {
-            throw tokens.createReadOnlyError("SELECT INTO");
+            throw tokens.createUnsupported("SELECT INTO (use CREATE TABLE AS)");
         }
         List<FromItem> from =
                 tokens.accept("from") ? new FromParser(tokens, this, expressions).parseItems() : List.of();

@@ -7,6 +7,7 @@ import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.ast.TypeName;
+import io.livemirror.sql.ast.WriteStatement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,7 +29,7 @@ public final class SqlParser {
     private static final Pattern STALENESS_HINT =
             Pattern.compile("\\bmax_staleness\\b\\s*(?:\\(([^()]*)\\))?", Pattern.CASE_INSENSITIVE);
     private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
-            analyse analyze call checkpoint cluster comment do import listen load lock notify refresh
+            analyse analyze call checkpoint cluster do import listen load lock notify
             reindex security vacuum""");
 
     private final TokenStream tokens;
@@ -115,6 +116,9 @@ public final class SqlParser {
         if (statement == null) {
             statement = new DefinitionParser(tokens, queries.getExpressionParser(), this::parseSelect).parseStatement();
         }
+        if (statement == null) {
+            statement = new WriteParser(tokens, queries, this::consumeHints).parseStatement();
+        }
         return statement == null ? parseSelect() : statement;
     }
 
@@ -160,19 +164,33 @@ public final class SqlParser {
     }
 
     private Statement parseCopy() {
-        Query query = tokens.isAt("(")
-                ? queries.parseParenthesizedQuery()
-                : QueryParser.createTableQuery(tokens.readQualifiedName(), tokens.readOptionalColumnNames());
-        if (tokens.isAt("from")) {
-            throw tokens.createReadOnlyError("COPY FROM");
+        Query query;
+        if (tokens.isAt("(")) {
+            query = queries.parseParenthesizedQuery();
+        } else {
+            QualifiedName table = tokens.readQualifiedName();
+            List<String> columnNames = tokens.readOptionalColumnNames();
+            if (tokens.accept("from", "stdin")) {
+                return new WriteStatement.CopyFrom(table, columnNames, parseCopyOptions());
+            } else if (tokens.isAt("from")) {
+                throw tokens.createUnsupported("COPY from a source other than STDIN");
+            }
+            query = QueryParser.createTableQuery(table, columnNames);
         }
         tokens.expect("to");
         if (!tokens.accept("stdout")) {
             throw tokens.createUnsupported("COPY to a destination other than STDOUT");
         }
+        return new Statement.CopyTo(new Statement.Select(query, consumeHints()), parseCopyOptions());
+    }
+
+    private Map<String, String> parseCopyOptions() {
         tokens.accept("with");
         Map<String, String> options = tokens.isAt("(") ? parseOptions() : parseLegacyCopyOptions();
-        return new Statement.CopyTo(new Statement.Select(query, consumeHints()), options);
+        if (tokens.isAt("where")) {
+            throw tokens.createUnsupported("COPY ... WHERE");
+        }
+        return options;
     }
 
     private Map<String, String> parseOptions() {
@@ -194,7 +212,7 @@ public final class SqlParser {
 
     private Map<String, String> parseLegacyCopyOptions() {
         Map<String, String> options = new LinkedHashMap<>();
-        while (!tokens.isAtStatementEnd()) {
+        while (!tokens.isAtStatementEnd() && !tokens.isAt("where")) {
             String name = tokens.readLabel();
             switch (name) {
                 case "csv", "binary" -> options.put("format", name);

@@ -6,6 +6,7 @@ import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
 import io.livemirror.sql.ast.DefinitionStatement.AlterColumnType;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
 import io.livemirror.sql.ast.DefinitionStatement.ColumnDefinition;
+import io.livemirror.sql.ast.DefinitionStatement.CreateIndex;
 import io.livemirror.sql.ast.DefinitionStatement.CreateTable;
 import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
 import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
@@ -25,14 +26,16 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses CREATE TABLE and ALTER TABLE. UNIQUE, CHECK and foreign key constraints are accepted and discarded, because
+ * Parses CREATE TABLE and ALTER TABLE. UNIQUE, CHECK and foreign key constraints of a mirrored table are discarded, because
  * the source enforces them; a source's own definition can therefore be pasted unchanged.
  */
 final class TableDefinitionParser {
     private final TokenStream tokens;
     private final ExpressionParser expressions;
     private final TypeParser types;
+    private final List<List<String>> uniqueKeys = new ArrayList<>();
     private List<String> primaryKey = List.of();
+    private boolean hasCheckOrForeignKey;
 
     TableDefinitionParser(TokenStream tokens, ExpressionParser expressions) {
         this.tokens = tokens;
@@ -40,9 +43,8 @@ final class TableDefinitionParser {
         this.types = new TypeParser(tokens);
     }
 
-    CreateTable parseCreateTable() {
-        boolean ifNotExists = tokens.accept("if", "not", "exists");
-        QualifiedName name = tokens.readQualifiedName();
+    /** Parses what follows the table's name. */
+    CreateTable parseCreateTable(QualifiedName name, boolean ifNotExists, boolean isTemporary) {
         if (!tokens.accept("(")) {
             throw tokens.createUnsupportedClause("CREATE TABLE ...");
         }
@@ -64,7 +66,35 @@ final class TableDefinitionParser {
         if (!tokens.isAtStatementEnd()) {
             throw tokens.createUnsupportedClause("CREATE TABLE ...");
         }
-        return new CreateTable(name, ifNotExists, columns, primaryKey, shardKey);
+        return new CreateTable(
+                name, ifNotExists, columns, primaryKey, shardKey, isTemporary, uniqueKeys, hasCheckOrForeignKey);
+    }
+
+    CreateIndex parseCreateIndex(boolean isUnique) {
+        tokens.accept("concurrently");
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        String name = tokens.isAt("on") ? null : tokens.readIdentifier();
+        tokens.expect("on");
+        tokens.accept("only");
+        QualifiedName table = tokens.readQualifiedName();
+        if (tokens.accept("using") && !tokens.acceptAny("btree", "hash", "brin")) {
+            throw tokens.createUnsupportedClause("the index method");
+        }
+        List<String> columnNames = tokens.readParenthesizedList(() -> {
+            if (tokens.isAt("(") || tokens.peekToken(1).is("(")) {
+                throw tokens.createUnsupported("an index on an expression");
+            }
+            String columnName = tokens.readIdentifier();
+            tokens.acceptAny("asc", "desc");
+            if (tokens.accept("nulls")) {
+                tokens.acceptAny("first", "last");
+            }
+            return columnName;
+        });
+        if (!tokens.isAtStatementEnd()) {
+            throw tokens.createUnsupportedClause("CREATE INDEX ...");
+        }
+        return new CreateIndex(name, isUnique, ifNotExists, table, columnNames);
     }
 
     private ColumnDefinition parseColumn() {
@@ -103,8 +133,9 @@ final class TableDefinitionParser {
             }
             primaryKey = columnName == null ? readColumnNames() : List.of(columnName);
         } else if (tokens.accept("unique")) {
-            tokens.readOptionalColumnNames();
+            uniqueKeys.add(columnName == null ? readColumnNames() : List.of(columnName));
         } else if (tokens.accept("check")) {
+            hasCheckOrForeignKey = true;
             tokens.readParenthesizedList(expressions::parseExpression);
         } else if (tokens.accept("foreign", "key")) {
             readColumnNames();
@@ -122,6 +153,7 @@ final class TableDefinitionParser {
 
     private void skipReferences() {
         tokens.expect("references");
+        hasCheckOrForeignKey = true;
         tokens.readQualifiedName();
         tokens.readOptionalColumnNames();
         while (tokens.accept("on", "delete") || tokens.accept("on", "update")) {
@@ -157,11 +189,11 @@ final class TableDefinitionParser {
             return new RenameTable(tokens.readIdentifier());
         } else if (acceptColumnAction("add")) {
             boolean ifNotExists = tokens.accept("if", "not", "exists");
-            return new AddColumn(parseColumn(), ifNotExists);
+            return new AddColumn(parseColumn(), ifNotExists, hasCheckOrForeignKey || !uniqueKeys.isEmpty());
         } else if (acceptColumnAction("drop")) {
             boolean ifExists = tokens.accept("if", "exists");
             DropColumn action = new DropColumn(tokens.readIdentifier(), ifExists);
-            tokens.accept("restrict");
+            tokens.acceptAny("restrict", "cascade");
             return action;
         } else if (acceptColumnAction("rename")) {
             String columnName = tokens.readIdentifier();

@@ -18,9 +18,9 @@ public record AccessList(long ownerOid, List<Item> items) {
 
     /** In the order of {@link #PRIVILEGE_LETTERS}. */
     private static final List<String> PRIVILEGE_NAMES =
-            List.of("INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "USAGE", "CREATE");
+            List.of("INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "MAINTAIN", "USAGE", "CREATE");
 
-    private static final String PRIVILEGE_LETTERS = "arwdDUC";
+    private static final String PRIVILEGE_LETTERS = "arwdDmUC";
 
     /** A grant. {@code granteeName} is empty for PUBLIC, and {@code columnName} is null for the whole object. */
     public record Item(

@@ -79,7 +79,10 @@ public final class CatalogFunctions implements FunctionProvider {
                 "pg_is_in_recovery() bool",
                 "pg_is_other_temp_schema(oid) bool",
                 "pg_relation_is_publishable(regclass) bool");
-        addFunction(registry, (_, _) -> 0L, "pg_my_temp_schema() oid");
+        addFunction(
+                registry,
+                (session, _) -> Objects.requireNonNullElse(session.getMetadata().findSchemaOid("pg_temp"), 0L),
+                "pg_my_temp_schema() oid");
         addFunction(registry, (_, _) -> "UTF8", "getdatabaseencoding() name", "pg_client_encoding() name");
         addFunction(
                 registry,
@@ -156,7 +159,7 @@ public final class CatalogFunctions implements FunctionProvider {
         for (String options : List.of("", ", bool")) {
             addRelationFunction(
                     registry,
-                    (_, relation, _) -> relation.isView() ? relation.viewText() + ";" : null,
+                    (_, relation, _) -> relation.viewText() != null ? relation.viewText() + ";" : null,
                     "pg_get_viewdef(oid" + options + ") text",
                     "pg_get_viewdef(text" + options + ") text");
             addRelationFunction(
@@ -171,13 +174,24 @@ public final class CatalogFunctions implements FunctionProvider {
                 (_, table, arguments) -> formatIndex(table, arguments),
                 "pg_get_indexdef(oid) text",
                 "pg_get_indexdef(oid, int4, bool) text");
-        // These describe comments and kinds of objects that do not exist here, so every OID is unknown to them.
+        addRelationFunction(
+                registry,
+                (_, relation, arguments) -> readOid(arguments.getFirst()) == relation.oid()
+                                && (arguments.size() == 1 || arguments.get(1).equals("pg_class"))
+                        ? relation.details().comments().get(0)
+                        : null,
+                "obj_description(oid) text",
+                "obj_description(oid, name) text");
+        addRelationFunction(
+                registry,
+                (_, relation, arguments) -> readOid(arguments.getFirst()) == relation.oid()
+                        ? relation.details().comments().get(((Long) arguments.get(1)).intValue())
+                        : null,
+                "col_description(oid, int4) text");
+        // These describe kinds of objects that do not exist here, so every OID is unknown to them.
         addFunction(
                 registry,
                 (_, _) -> null,
-                "obj_description(oid) text",
-                "obj_description(oid, name) text",
-                "col_description(oid, int4) text",
                 "shobj_description(oid, name) text",
                 "pg_get_serial_sequence(text, text) text",
                 "pg_get_triggerdef(oid) text",
@@ -254,7 +268,7 @@ public final class CatalogFunctions implements FunctionProvider {
         }
         long keyNumber = arguments.size() > 1 ? (Long) arguments.get(1) : 0;
         if (keyNumber == 0) {
-            return table.formatIndexDefinition();
+            return table.formatIndexDefinition(table.listIndexes().getFirst());
         }
         return keyNumber < 0 || keyNumber > table.keyNumbers().size()
                 ? ""

@@ -63,6 +63,7 @@ public final class DatabaseMetadata {
         this.owner = roles.stream().filter(Role::isSuperuser).findFirst().orElseThrow();
         Set<String> allSchemaNames = new LinkedHashSet<>(schemaNames);
         for (RelationMetadata relation : relations) {
+            allSchemaNames.add(relation.schemaName());
             for (RelationMetadata.Attribute attribute : relation.attributes()) {
                 if (attribute.type().details() instanceof NamedType named) {
                     sourceTypesByOid.put(

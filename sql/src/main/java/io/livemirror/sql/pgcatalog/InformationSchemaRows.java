@@ -60,6 +60,7 @@ final class InformationSchemaRows {
 
     private List<VirtualRow> mapRelations(Function<RelationMetadata, Stream<VirtualRow>> mapper) {
         return metadata.getRelations().stream()
+                .filter(relation -> !relation.details().isMaterialized())
                 .filter(relation ->
                         relation.attributes().stream().anyMatch(attribute -> canSelect(relation, attribute)))
                 .flatMap(mapper)
@@ -102,7 +103,9 @@ final class InformationSchemaRows {
 
     private VirtualRow describeTable(RelationMetadata relation) {
         return identifyTable(relation)
-                .setValue("table_type", relation.isView() ? "VIEW" : "BASE TABLE")
+                .setValue(
+                        "table_type",
+                        relation.isView() ? "VIEW" : relation.isTemporary() ? "LOCAL TEMPORARY" : "BASE TABLE")
                 .setValues("NO", "is_insertable_into", "is_typed");
     }
 
@@ -135,7 +138,7 @@ final class InformationSchemaRows {
                 .filter(privilege -> session.hasTablePrivilege(ownerName, relation, privilege))
                 .map(privilege -> new AccessList.Item(ownerName, privilege, null));
         return Stream.concat(ownerItems, relation.access().items().stream())
-                .filter(item -> item.columnName() == null)
+                .filter(item -> item.columnName() == null && !item.privilege().equals("MAINTAIN"))
                 .distinct()
                 .map(item -> identifyTable(relation)
                         .setValue("grantor", ownerName)

@@ -103,6 +103,9 @@ public final class ObjectNames {
         if (!schemaNames.contains(PgCatalog.SCHEMA_NAME)) {
             schemaNames.addFirst(PgCatalog.SCHEMA_NAME);
         }
+        if (metadata.findSchemaOid("pg_temp") != null) {
+            schemaNames.addFirst("pg_temp");
+        }
         return schemaNames;
     }
 

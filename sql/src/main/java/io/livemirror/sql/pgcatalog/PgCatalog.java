@@ -43,6 +43,8 @@ public final class PgCatalog {
             case "pg_rewrite" -> relations.listRules();
             case "pg_depend" -> relations.listDependencies();
             case "pg_auth_members" -> server.listMemberships();
+            case "pg_matviews" -> relations.listMaterializedViews();
+            case "pg_description" -> relations.listComments();
             case "pg_am" -> RelationRows.listAccessMethods();
             case "pg_type" -> TypeRows.listTypes(session.getMetadata());
             case "pg_enum" -> TypeRows.listEnumLabels(session.getMetadata());

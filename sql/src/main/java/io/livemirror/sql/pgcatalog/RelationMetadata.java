@@ -3,7 +3,9 @@ package io.livemirror.sql.pgcatalog;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.function.PostgresNames;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,8 @@ public record RelationMetadata(
         List<Integer> keyNumbers,
         @Nullable String viewText,
         List<Long> referencedOids,
-        AccessList access) {
+        AccessList access,
+        Details details) {
     public static final int OID_COUNT = 4;
 
     /** A column. {@code defaultText} is its default value in text format. */
@@ -53,8 +56,24 @@ public record RelationMetadata(
         return oid + 3;
     }
 
+    /**
+     * What only some relations have.
+     *
+     * @param comments by attribute number, and that of the relation at 0
+     */
+    public record Details(boolean isMaterialized, Map<Integer, String> comments, List<Index> indexes) {
+        public static final Details NONE = new Details(false, Map.of(), List.of());
+    }
+
+    /** An index other than the primary key. */
+    public record Index(String name, boolean isUnique, List<String> columnNames) {}
+
+    boolean isTemporary() {
+        return schemaName.equals("pg_temp");
+    }
+
     boolean isView() {
-        return viewText != null;
+        return viewText != null && !details.isMaterialized;
     }
 
     boolean hasKey() {
@@ -84,12 +103,28 @@ public record RelationMetadata(
                 .collect(Collectors.joining(", ", "(", ")"));
     }
 
-    String formatIndexDefinition() {
-        return "CREATE UNIQUE INDEX %s ON %s.%s USING btree %s"
+    List<Index> listIndexes() {
+        return Stream.concat(
+                        Stream.of(new Index(
+                                        getKeyName(),
+                                        true,
+                                        getKeyAttributes().stream()
+                                                .map(Attribute::name)
+                                                .toList()))
+                                .filter(_ -> hasKey()),
+                        details.indexes.stream())
+                .toList();
+    }
+
+    String formatIndexDefinition(Index index) {
+        return "CREATE %sINDEX %s ON %s.%s USING btree (%s)"
                 .formatted(
-                        PostgresNames.quoteIdentifier(getKeyName()),
+                        index.isUnique ? "UNIQUE " : "",
+                        PostgresNames.quoteIdentifier(index.name),
                         PostgresNames.quoteIdentifier(schemaName),
                         PostgresNames.quoteIdentifier(name),
-                        formatKeyColumns());
+                        index.columnNames.stream()
+                                .map(PostgresNames::quoteIdentifier)
+                                .collect(Collectors.joining(", ")));
     }
 }

@@ -40,7 +40,9 @@ final class RelationRows {
                             relation.oid(),
                             relation.name(),
                             relation.attributes().size())
-                    .setValue("relkind", relation.isView() ? "v" : "r")
+                    .setValue(
+                            "relkind",
+                            relation.isView() ? "v" : relation.details().isMaterialized() ? "m" : "r")
                     .setValue("relam", relation.isView() ? 0 : HEAP_METHOD_OID)
                     .setValue("relacl", metadata.formatAccessList(relation.access(), null))
                     .setValue("relhasindex", relation.hasKey())
@@ -120,13 +122,41 @@ final class RelationRows {
     }
 
     List<VirtualRow> listIndexDefinitions() {
+        return metadata.getRelations().stream()
+                .flatMap(table -> table.listIndexes().stream()
+                        .map(index -> new VirtualRow()
+                                .setValue("schemaname", table.schemaName())
+                                .setValue("tablename", table.name())
+                                .setValue("indexname", index.name())
+                                .setValue("indexdef", table.formatIndexDefinition(index))))
+                .toList();
+    }
+
+    List<VirtualRow> listMaterializedViews() {
         return mapRelations(
-                RelationMetadata::hasKey,
-                table -> new VirtualRow()
-                        .setValue("schemaname", table.schemaName())
-                        .setValue("tablename", table.name())
-                        .setValue("indexname", table.getKeyName())
-                        .setValue("indexdef", table.formatIndexDefinition()));
+                relation -> relation.details().isMaterialized(),
+                view -> new VirtualRow()
+                        .setValue("schemaname", view.schemaName())
+                        .setValue("matviewname", view.name())
+                        .setValue(
+                                "matviewowner", metadata.getOwner(view.access()).name())
+                        .setValue("hasindexes", !view.listIndexes().isEmpty())
+                        .setValue("ispopulated", true)
+                        .setValue("definition", view.viewText()));
+    }
+
+    List<VirtualRow> listComments() {
+        List<VirtualRow> rows = new ArrayList<>();
+        for (RelationMetadata relation : metadata.getRelations()) {
+            relation.details()
+                    .comments()
+                    .forEach((number, text) -> rows.add(new VirtualRow()
+                            .setValue("objoid", relation.oid())
+                            .setValue("classoid", metadata.findClassOid(PgCatalog.SCHEMA_NAME, "pg_class"))
+                            .setValue("objsubid", number)
+                            .setValue("description", text)));
+        }
+        return rows;
     }
 
     List<VirtualRow> listConstraints() {
@@ -146,7 +176,7 @@ final class RelationRows {
 
     List<VirtualRow> listTables() {
         return mapRelations(
-                relation -> !relation.isView(),
+                relation -> relation.viewText() == null,
                 table -> new VirtualRow()
                         .setValue("schemaname", table.schemaName())
                         .setValue("tablename", table.name())
@@ -168,7 +198,7 @@ final class RelationRows {
 
     List<VirtualRow> listTableStatistics() {
         return mapRelations(
-                RelationMetadata::hasKey,
+                relation -> !relation.isBuiltIn() && !relation.isView(),
                 table -> new VirtualRow()
                         .setValue("relid", table.oid())
                         .setValue("schemaname", table.schemaName())
@@ -220,8 +250,12 @@ final class RelationRows {
                 .setValue("relname", name)
                 .setValue("relnamespace", metadata.findSchemaOid(relation.schemaName()))
                 .setValue("relowner", metadata.getOwner(relation.access()).oid())
-                .setValue("reltuples", relation.hasKey() ? (double) (float) session.estimateRowCount(relation) : -1.0)
-                .setValue("relpersistence", "p")
+                .setValue(
+                        "reltuples",
+                        !relation.isBuiltIn() && !relation.isView()
+                                ? (double) (float) session.estimateRowCount(relation)
+                                : -1.0)
+                .setValue("relpersistence", relation.isTemporary() ? "t" : "p")
                 .setValue("relnatts", attributeCount)
                 .setValue("relispopulated", true);
     }

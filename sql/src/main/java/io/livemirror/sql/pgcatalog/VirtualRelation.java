@@ -78,7 +78,15 @@ public final class VirtualRelation {
                         column.name(), column.type(), !notNullColumnNames.contains(column.name()), null))
                 .toList();
         return new RelationMetadata(
-                oid, table.schemaName(), table.name(), attributes, List.of(), null, List.of(), AccessList.EMPTY);
+                oid,
+                table.schemaName(),
+                table.name(),
+                attributes,
+                List.of(),
+                null,
+                List.of(),
+                AccessList.EMPTY,
+                RelationMetadata.Details.NONE);
     }
 
     public List<Batch> createBatches(List<VirtualRow> rows) {

@@ -15,7 +15,7 @@ public sealed interface Relation {
     record Column(String name, DataType type) {}
 
     /**
-     * A mirrored table.
+     * A mirrored table, or a writable one, which has no sources and is scanned on the gateway.
      *
      * @param shardKeyColumnIds empty unless the table declares a shard key; rows with equal shard keys, in any tables,
      *     are usually in the same source, which may guide a plan but must not decide its answer
@@ -24,7 +24,14 @@ public sealed interface Relation {
     record MirroredTable(
             TableSchema schema,
             List<Integer> shardKeyColumnIds,
-            @Nullable String referenceSourceName) implements Relation {
+            @Nullable String referenceSourceName,
+            boolean isWritable)
+            implements Relation {
+        public MirroredTable(
+                TableSchema schema, List<Integer> shardKeyColumnIds, @Nullable String referenceSourceName) {
+            this(schema, shardKeyColumnIds, referenceSourceName, false);
+        }
+
         @Override
         public String schemaName() {
             return schema.schemaName();

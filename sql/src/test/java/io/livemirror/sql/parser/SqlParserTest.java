@@ -57,11 +57,11 @@ class SqlParserTest {
             SELECT (1 | 42601 | 10 | syntax error at end of input
             SELECT 'a | 42601 | 8 | unterminated quoted string at or near "'a"
             SELECT /*+ max_staleness 5 */ 1 | 42601 | 32 | invalid hint: expected the form max_staleness(50ms)
-            INSERT INTO t VALUES (1) | 25006 | 0 | cannot execute INSERT: mirrored tables are read-only
-            WITH d AS (DELETE FROM t) SELECT 1 | 25006 | 0 | cannot execute DELETE: mirrored tables are read-only
+            INSERT INTO t VALUES (1) RETURNING * | 0A000 | 26 | RETURNING is not supported
+            WITH d AS (DELETE FROM t) SELECT 1 | 0A000 | 12 | a query that contains DELETE is not supported
             /*+ max_staleness(1s) */ EXECUTE p | 0A000 | 35 | a max_staleness hint outside a query is not supported
             SELECT 1; /*+ max_staleness(1s) */ | 0A000 | 35 | a max_staleness hint outside a query is not supported
-            CREATE INDEX ON t (a) | 0A000 | 8 | CREATE INDEX is not supported
+            CREATE SEQUENCE s | 0A000 | 8 | CREATE SEQUENCE is not supported
             FETCH BACKWARD 1 c | 0A000 | 7 | the cursor direction BACKWARD is not supported
             SELECT 1 FROM t TABLESAMPLE SYSTEM (1) | 0A000 | 17 | TABLESAMPLE is not supported
             """)

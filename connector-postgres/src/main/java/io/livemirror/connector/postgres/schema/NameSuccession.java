@@ -75,7 +75,7 @@ final class NameSuccession {
                 && !mirroredName.equals(name)
                 && (oldName.equals(mirroredName) || hasOutdatedName)
                 && base.findTable(table.schemaName(), table.name()) == null
-                && base.findView(table.schemaName(), table.name()) == null;
+                && !base.hasLocalRelation(table.schemaName(), table.name());
         if (isRenamed) {
             mirrored.origin.formerNames.add(oldName);
         }

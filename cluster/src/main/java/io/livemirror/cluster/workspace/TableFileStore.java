@@ -1,0 +1,109 @@
+package io.livemirror.cluster.workspace;
+
+import io.livemirror.cluster.catalog.TableFile;
+import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.encoding.ColumnAdapter;
+import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.libc.ThreadPriority;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.storage.RowGroupReader;
+import io.livemirror.storage.SnapshotPin;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** One node's access to the files of writable tables. Thread-safe. */
+public final class TableFileStore implements AutoCloseable {
+    final ObjectStore objectStore;
+    final OpenFiles openFiles;
+
+    /** Its threads have the low priority of scans, so that they never delay replay. */
+    final ThreadPoolExecutor executor;
+
+    private final int nodeId;
+    private final Set<FileLease> leases = ConcurrentHashMap.newKeySet();
+
+    public TableFileStore(int nodeId, ObjectStore objectStore, BufferPool pool) {
+        this.nodeId = nodeId;
+        this.objectStore = objectStore;
+        openFiles = new OpenFiles(objectStore, pool);
+        int threadCount = Math.max(4, Runtime.getRuntime().availableProcessors());
+        ThreadFactory factory =
+                Thread.ofPlatform().name("table-writer-", 0).daemon().factory();
+        executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                worker -> factory.newThread(() -> {
+                    ThreadPriority.lowerCurrentThread();
+                    worker.run();
+                }));
+        executor.allowCoreThreadTimeOut(true);
+    }
+
+    public FileLease openLease() {
+        FileLease lease = new FileLease(leases);
+        leases.add(lease);
+        return lease;
+    }
+
+    /** Returns the rows of {@code table} for a scan. A lease must keep its files meanwhile. */
+    public SnapshotPin pinTable(WritableTable table) {
+        return new TablePin(openFiles, table.files());
+    }
+
+    /** Returns the bounds of an integer column in {@code files}. */
+    public ColumnStatistics computeStatistics(List<TableFile> files, ColumnSchema column) {
+        ColumnStatistics statistics = ColumnStatistics.EMPTY;
+        for (TableFile file : files) {
+            try (RowGroupReader reader = openFiles.openReader(file, 0)) {
+                statistics = statistics.merge(
+                        ColumnAdapter.adaptColumn(reader.findColumn(column.id()), column, file.rowCount())
+                                .getStatistics());
+            }
+        }
+        return statistics;
+    }
+
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+
+    static String formatKeyPrefix(int writerNodeId) {
+        return TableFile.KEY_PREFIX + writerNodeId + "/";
+    }
+
+    String createKey() {
+        return formatKeyPrefix(nodeId) + UUID.randomUUID();
+    }
+
+    void uploadFile(String key, MemorySegment content, FileLease lease) {
+        lease.addKeys(List.of(key));
+        try {
+            objectStore.put(key, content);
+        } catch (IOException e) {
+            throw new LivemirrorException(SqlState.IO_ERROR, "cannot write object %s: %s".formatted(key, e), e);
+        }
+    }
+
+    Set<String> listLeasedKeys() {
+        Set<String> keys = new HashSet<>();
+        leases.forEach(lease -> lease.collectKeys(keys));
+        return keys;
+    }
+}

@@ -1,0 +1,117 @@
+package io.livemirror.definition.ddl;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.Grant;
+import io.livemirror.cluster.catalog.Namespace;
+import io.livemirror.cluster.catalog.RoleRights;
+import io.livemirror.cluster.catalog.TableFile;
+import io.livemirror.cluster.catalog.Workspaces;
+import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.definition.security.Authorization;
+import io.livemirror.definition.security.Privileges;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the writable {@code table} the files {@code newFiles} instead of its own.
+ *
+ * @param isExclusive whether it depends on the table's other rows. Otherwise it removes only files of its own transaction, and
+ *     commutes with the changes of others.
+ */
+public record RowChange(
+        WritableTable table,
+        List<TableFile> newFiles,
+        boolean isExclusive,
+        Authorization authorization,
+        Set<Grant.Privilege> privileges)
+        implements CatalogChange.Edit {
+
+    public static void requirePrivileges(RoleRights rights, WritableTable table, Set<Grant.Privilege> privileges) {
+        TableSchema schema = table.getSchema();
+        Privileges.requireNamespacePrivilege(rights, schema.schemaName(), Namespace.Privilege.USAGE);
+        if (!privileges.stream().allMatch(privilege -> rights.hasPrivilege(schema.id(), privilege))) {
+            throw Privileges.createDenial("table " + schema.name());
+        }
+    }
+
+    /** Returns the version of {@code table} in {@code catalog}, and fails unless it has the same structure. */
+    public static WritableTable reloadTable(Catalog catalog, WritableTable table) {
+        WritableTable current = catalog.getWorkspaces().findVersion(table);
+        if (current == null || !current.hasSameStructure(table)) {
+            throw createConflict(table, "dropped or altered");
+        }
+        return current;
+    }
+
+    /** Like {@link #reloadTable}, but also fails after a rename, so that a query that names the table has read it. */
+    public static WritableTable reloadNamedTable(Catalog catalog, WritableTable table) {
+        WritableTable current = reloadTable(catalog, table);
+        if (!current.getSchema().name().equals(table.getSchema().name())) {
+            throw createConflict(table, "renamed");
+        }
+        return current;
+    }
+
+    @Override
+    public void apply(CatalogEditor editor, Consumer<String> notices) {
+        Catalog catalog = editor.getCatalog();
+        WritableTable current = reloadNamedTable(catalog, table);
+        requirePrivileges(
+                new RoleRights(catalog, authorization.reloadRoles(catalog).currentRole()), current, privileges);
+        editor.putWritableTable(
+                current.withFiles(current.files().equals(table.files()) ? newFiles : combineFiles(current.files())));
+        long addedBytes = TableFile.sumBytes(newFiles) - TableFile.sumBytes(table.files());
+        if (addedBytes > 0) {
+            catalog.getWorkspaces().checkQuota(current.getSchema().schemaName(), addedBytes);
+        }
+        int addedCount = newFiles.size() - table.files().size();
+        if (addedCount > 0
+                && catalog.getWorkspaces().tables().values().stream()
+                                        .mapToInt(other -> other.files().size())
+                                        .sum()
+                                + addedCount
+                        > Workspaces.MAX_FILE_COUNT) {
+            throw new LivemirrorException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "all writable tables together can have at most %d files".formatted(Workspaces.MAX_FILE_COUNT));
+        }
+    }
+
+    /** Returns one change with the effect of this one and then {@code next}, or null if that does not continue this one. */
+    public @Nullable RowChange tryAppend(RowChange next) {
+        if (!next.table.equals(table.withFiles(newFiles)) || !next.authorization.equals(authorization)) {
+            return null;
+        }
+        Set<Grant.Privilege> allPrivileges = new HashSet<>(privileges);
+        allPrivileges.addAll(next.privileges);
+        return new RowChange(table, next.newFiles, isExclusive || next.isExclusive, authorization, allPrivileges);
+    }
+
+    private List<TableFile> combineFiles(List<TableFile> currentFiles) {
+        Set<TableFile> oldFiles = Set.copyOf(table.files());
+        Set<TableFile> removedFiles = new HashSet<>(oldFiles);
+        newFiles.forEach(removedFiles::remove);
+        if (isExclusive || !Set.copyOf(currentFiles).containsAll(removedFiles)) {
+            throw createConflict(table, "written");
+        }
+        return Stream.concat(
+                        currentFiles.stream().filter(file -> !removedFiles.contains(file)),
+                        newFiles.stream().filter(file -> !oldFiles.contains(file)))
+                .toList();
+    }
+
+    private static LivemirrorException createConflict(WritableTable table, String change) {
+        return new LivemirrorException(
+                SqlState.SERIALIZATION_FAILURE,
+                "another transaction has %s table \"%s\"; repeat the transaction"
+                        .formatted(change, table.getSchema().formatName()));
+    }
+}

@@ -1,0 +1,307 @@
+package io.livemirror.distribution.client;
+
+import io.livemirror.distribution.fixture.Sql;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** The statements on writable tables, run by roles that are no superusers on two nodes, and compared with PostgreSQL. */
+class WritableTableTest {
+    private static ComparedServers servers;
+
+    @BeforeAll
+    static void startServers() throws Exception {
+        servers = new ComparedServers(2);
+        servers.compareScript("livemirror: CREATE USER ana; CREATE USER bob; CREATE SCHEMA AUTHORIZATION ana");
+    }
+
+    @AfterAll
+    static void stopServers() throws Exception {
+        servers.close();
+    }
+
+    @Test
+    void insertsAssignValuesAndDefaults() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE a (id int NOT NULL, amount numeric(6,2) DEFAULT 1.5, note varchar(3), at timestamptz DEFAULT '2020-01-01 00:00+02')
+                ana: INSERT INTO a VALUES (1), (2)
+                ana: INSERT INTO a VALUES (3.6, '2.555', 12, DEFAULT), ('5', NULL, 'ab   ', '2021-02-03')
+                ana: INSERT INTO a (note, id) SELECT NULL, '7'
+                ana: INSERT INTO a (SELECT id + 10, amount / 3 FROM a ORDER BY id LIMIT 3)
+                ana: WITH n AS (SELECT 20 AS id) INSERT INTO a TABLE n
+                ana: INSERT INTO a VALUES (21) UNION ALL VALUES ((SELECT max(id) + 2 FROM a))
+                ana: INSERT INTO a VALUES ((SELECT count(*) + 30 FROM a), 'NaN')
+                ana: INSERT INTO a SELECT 1 WHERE false
+                ana: INSERT INTO a DEFAULT VALUES
+                ana: INSERT INTO a (note) VALUES ('x')
+                ana: INSERT INTO a VALUES (50), (NULL)
+                ana: INSERT INTO a VALUES (1, 10000)
+                ana: INSERT INTO a VALUES (1, 1, 'long')
+                ana: INSERT INTO a SELECT 1, 1, 'long'::text
+                ana: INSERT INTO a VALUES (true)
+                ana: INSERT INTO a VALUES (1), (2, 3)
+                ana: INSERT INTO a (id, note) VALUES (1)
+                ana: INSERT INTO a (id) SELECT 1, 2
+                ana: INSERT INTO a (id, id) VALUES (1, 2)
+                ana: INSERT INTO a (missing) VALUES (1)
+                ana: INSERT INTO missing VALUES (1)
+                ana2: SELECT * FROM a ORDER BY id
+                """);
+    }
+
+    @Test
+    void resultsKeepTheirTypesAndValues() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE b AS SELECT n, n % 2 = 0 AS flag, n::int2 AS small, n / 7.0 AS quotient, (n / 4.0)::numeric(9,2) AS fixed, n * 1.50 AS product, n::numeric(30,4) AS wide, n / 3::float4 AS ratio, nullif(n % 5, 0)::text AS _source, md5(n::text) AS digest, md5(n::text)::uuid AS uid, 'x'::char(3) AS padded, date '2020-01-01' + n AS due, n * interval '1 hour' AS span, ARRAY[n, NULL] AS list, jsonb_build_object('n', n) AS document, '10.0.0.1'::inet AS address, NULL AS nothing FROM generate_series(1, 30000) n
+                ana2: SELECT * FROM b WHERE n % 4999 = 0 ORDER BY n
+                ana: SELECT _source, count(*), sum(quotient), sum(fixed), sum(product), sum(wide), max(digest), max(span) FROM b GROUP BY 1 ORDER BY 1
+                ana: SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'b'::regclass AND attnum > 0 ORDER BY attnum
+                ana: DELETE FROM b WHERE n % 3 = 0
+                ana: UPDATE b SET fixed = quotient, product = fixed, list = '{1}' WHERE n > 20000
+                ana2: SELECT * FROM b WHERE n % 4999 = 0 ORDER BY n
+                ana: SELECT count(*), sum(x.fixed) FROM b x JOIN b y ON x.n = y.n + 1 WHERE y.product < 6000
+                ana: SELECT n FROM b ORDER BY n DESC LIMIT 2
+                ana: CREATE TABLE b AS SELECT 1
+                ana: CREATE TABLE IF NOT EXISTS b AS SELECT 1
+                ana: CREATE UNLOGGED TABLE b2 (x) AS SELECT n, flag FROM b WITH NO DATA
+                ana: SELECT x, flag FROM b2
+                ana: CREATE TABLE b3 AS SELECT 1 / (n - 29999) FROM b
+                ana: TABLE b3
+                """);
+    }
+
+    @Test
+    void updateDeleteAndMerge() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE c (id int, amount numeric(8,1) DEFAULT 7, note text); INSERT INTO c SELECT n, n, 'n' || n FROM generate_series(1, 10) n
+                ana: CREATE TABLE s AS SELECT n AS id, 's' || n AS note FROM generate_series(8, 13) n; INSERT INTO c VALUES (1, 1, 'n1'), (NULL, 0, NULL)
+                ana: UPDATE c SET amount = amount / 3, note = NULL WHERE id < 3
+                ana: UPDATE c AS t SET (amount, id) = (DEFAULT, t.id + 100) WHERE id = 3
+                ana: UPDATE ana.c SET note = s.note FROM s, generate_series(1, 2) WHERE s.id = ana.c.id
+                ana: UPDATE c SET amount = (SELECT max(id) FROM s WHERE s.id < c.id) WHERE id > 7
+                ana: UPDATE c SET amount = 1 / (id - 5)
+                ana: UPDATE c SET missing = 1
+                ana: DELETE FROM c USING s WHERE s.id = c.id + 7
+                ana: DELETE FROM c WHERE (id) IN (SELECT DISTINCT id FROM s WHERE id = 8)
+                ana: DELETE FROM c WHERE false
+                ana2: SELECT * FROM c ORDER BY 1
+                ana: MERGE INTO c USING s ON s.id = c.id WHEN MATCHED AND s.id = 9 THEN DELETE WHEN MATCHED THEN UPDATE SET amount = amount + s.id WHEN NOT MATCHED AND id = 12 THEN DO NOTHING WHEN NOT MATCHED THEN INSERT (id, note) VALUES (id, note)
+                ana: SELECT * FROM c ORDER BY 1
+                ana: MERGE INTO c t USING (VALUES (10, 'a'), (50, 'b')) v (id, note) ON v.id = t.id WHEN NOT MATCHED BY SOURCE AND t.id > 12 THEN DELETE WHEN NOT MATCHED BY SOURCE THEN UPDATE SET note = 'old' WHEN NOT MATCHED BY TARGET THEN INSERT VALUES (v.id)
+                ana: MERGE INTO c USING (VALUES (10), (10)) v (id) ON v.id = c.id WHEN MATCHED THEN DELETE
+                ana: MERGE INTO c USING s ON false WHEN NOT MATCHED THEN INSERT DEFAULT VALUES
+                ana2: SELECT * FROM c ORDER BY 1, 2
+                ana: DELETE FROM s
+                ana: TRUNCATE c, s
+                ana2: SELECT count(*) FROM c
+                """);
+    }
+
+    @Test
+    void transactionsAreAtomicAndIsolated() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE d (id int); CREATE TABLE e (id int)
+                ana: BEGIN; INSERT INTO d VALUES (1); INSERT INTO e VALUES (1); SAVEPOINT s; DELETE FROM d; INSERT INTO e VALUES (2)
+                ana2: INSERT INTO e VALUES (3)
+                ana2: TABLE e
+                ana: SELECT * FROM e ORDER BY 1
+                ana: ROLLBACK TO s; COMMIT
+                ana2: SELECT * FROM d, e ORDER BY 2
+                ana: BEGIN; TRUNCATE d; DROP TABLE e; CREATE TABLE e AS SELECT 'x' AS y; ROLLBACK
+                ana: BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1
+                ana2: UPDATE d SET id = 5; INSERT INTO e VALUES (5)
+                ana: INSERT INTO e VALUES (6)
+                ana: SELECT * FROM d, e ORDER BY 2
+                ana: SAVEPOINT s; UPDATE d SET id = 6
+                ana: ROLLBACK TO s; COMMIT
+                ana: DECLARE c CURSOR WITH HOLD FOR SELECT * FROM d, e ORDER BY 2
+                ana2: DROP TABLE e
+                ana: FETCH ALL c
+                ana: BEGIN READ ONLY; INSERT INTO d VALUES (1)
+                ana: ROLLBACK; CLOSE c
+                ana: INSERT INTO d VALUES (7); SELECT 1 / 0
+                ana: TABLE d
+                """);
+    }
+
+    @Test
+    void temporaryTablesBelongToTheirSession() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE f AS SELECT 1 AS id
+                ana3: CREATE TEMP TABLE f AS SELECT id + 1 AS id FROM f
+                ana3: BEGIN; INSERT INTO f VALUES (3); ROLLBACK
+                ana3: BEGIN; INSERT INTO f VALUES (4); INSERT INTO ana.f TABLE pg_temp.f; COMMIT
+                ana3: UPDATE f SET id = -id WHERE id = 2; ALTER TABLE f ADD note text DEFAULT 'x'
+                ana3: SELECT * FROM f ORDER BY 1
+                ana3: SELECT relpersistence FROM pg_class WHERE oid = 'f'::regclass
+                ana: SELECT * FROM f ORDER BY 1
+                ana3: CREATE TEMP TABLE ana.g (id int)
+                ana3: DISCARD TEMP
+                ana3: SELECT * FROM f ORDER BY 1
+                """);
+    }
+
+    @Test
+    void uniqueKeysAreEnforced() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE h (id int PRIMARY KEY, code text UNIQUE, amount numeric)
+                ana: INSERT INTO h VALUES (1, 'a', 1.0), (2, NULL, 1.00), (3, NULL, NULL)
+                ana2: INSERT INTO h VALUES (1)
+                ana: INSERT INTO h VALUES (4), (4)
+                ana: INSERT INTO h VALUES (4, 'a')
+                ana: INSERT INTO h VALUES (NULL)
+                ana: UPDATE h SET id = 3 WHERE id = 1
+                ana: UPDATE h SET id = id + 10
+                ana: CREATE UNIQUE INDEX ON h (amount)
+                ana: CREATE INDEX ON h (amount DESC, id); CREATE UNIQUE INDEX h_pair ON h (code, amount)
+                ana: CREATE INDEX h_pair ON h (id)
+                ana: DROP INDEX h_pair
+                ana: SELECT indexname FROM pg_indexes WHERE tablename = 'h' ORDER BY 1
+                ana: SELECT id, code FROM h GROUP BY id ORDER BY 1
+                """);
+    }
+
+    @Test
+    void definitionsChangeUnderViews() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE i AS SELECT 1 AS id, 'a'::varchar(1) AS note, 2 AS unused; CREATE VIEW iv AS SELECT id FROM i; CREATE MATERIALIZED VIEW im AS SELECT sum(id) FROM iv
+                ana: ALTER TABLE i DROP unused CASCADE, ADD unused int DEFAULT 9, ALTER note TYPE text; INSERT INTO i VALUES (2, 'long', NULL)
+                ana: ALTER TABLE i DROP id
+                ana: ALTER TABLE i RENAME TO j; ALTER TABLE j RENAME id TO key; ALTER TABLE iv RENAME TO jv; ALTER VIEW jv RENAME TO kv; CREATE TABLE i (id int)
+                ana2: SELECT * FROM j, kv, im ORDER BY 1, 4
+                ana: ALTER MATERIALIZED VIEW im RENAME TO jm; REFRESH MATERIALIZED VIEW jm
+                ana2: TABLE jm
+                ana: DELETE FROM jm
+                ana: DROP TABLE jm
+                ana: DROP VIEW kv
+                ana: COMMENT ON TABLE j IS 'rows'; COMMENT ON COLUMN ana.kv.id IS 'key'; COMMENT ON MATERIALIZED VIEW jm IS 'sum'; COMMENT ON MATERIALIZED VIEW jm IS NULL
+                ana: COMMENT ON VIEW j IS 'x'
+                ana: SELECT relname, relkind, obj_description(oid, 'pg_class'), col_description(oid, 1), pg_get_userbyid(relowner) FROM pg_class WHERE relname IN ('j', 'kv', 'jm') ORDER BY 1
+                ana: SELECT matviewname FROM pg_matviews WHERE matviewname = 'jm'
+                ana: DROP TABLE j CASCADE
+                ana: TABLE jm
+                """);
+    }
+
+    @Test
+    void eachWriteNeedsItsPrivilege() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE k (id int PRIMARY KEY); CREATE MATERIALIZED VIEW km AS TABLE k; GRANT INSERT ON k TO bob; GRANT ALL ON km TO bob
+                bob: INSERT INTO ana.k VALUES (1)
+                ana: GRANT USAGE ON SCHEMA ana TO bob
+                bob: INSERT INTO ana.k VALUES (1)
+                bob: TABLE ana.k
+                bob: CREATE TEMP TABLE copied AS TABLE ana.k
+                ana: GRANT SELECT ON k TO bob
+                bob: UPDATE ana.k SET id = 2
+                bob: DELETE FROM ana.k
+                bob: TRUNCATE ana.k
+                bob: MERGE INTO ana.k USING (SELECT 1) s ON true WHEN MATCHED THEN DELETE
+                bob: REFRESH MATERIALIZED VIEW ana.km
+                bob: CREATE TABLE ana.other AS SELECT 1
+                bob: CREATE TABLE public.other (id int)
+                ana: GRANT ALL ON k TO bob; REVOKE INSERT ON k FROM bob
+                bob: UPDATE ana.k SET id = 2
+                bob: INSERT INTO ana.k VALUES (3)
+                bob: ALTER TABLE ana.k ADD x int
+                bob: CREATE INDEX ON ana.k (id)
+                bob: COMMENT ON TABLE ana.k IS 'x'
+                bob: DROP TABLE ana.k
+                ana: TABLE k
+                """);
+    }
+
+    @Test
+    void copyReadsFilesAsPostgresDoes() throws Exception {
+        servers.compareScript("ana: CREATE TABLE l (id int NOT NULL, note varchar(8), amount numeric(4,1) DEFAULT 3)");
+        Map<String, List<String>> inputsByOptions = Map.of(
+                "",
+                        List.of(
+                                "1\ta\\tb\\\\\t1.26\n2\t\\N\t\\N",
+                                "1\t\\101\\x42\\q\t1\r\n2\t\t2\r\n",
+                                "1\ta\t1\n\\.\nignored",
+                                "",
+                                "1\ta\n",
+                                "1\ta\t1\t\n",
+                                "1\ta\t1\n\n",
+                                "1\ta\t1\n2\tb\t2\r\n",
+                                "x\ta\t1",
+                                "1\tfar too long\t1",
+                                "1\ta\t1000",
+                                "\\N\ta\t1",
+                                "1\t\\377\t1",
+                                "1\t\\0\t1",
+                                "1\ta\\\nb\t1"),
+                "csv header",
+                        List.of(
+                                "a,b,c\n1,\"x,\"\"\ny\",\n2,\"\",2\n3,,3\n4,é\"a\"b, 4 ",
+                                "a\r1,b,1\r2,c,2\r",
+                                "a\n1,\"open",
+                                "a\n\"\",a,1"),
+                "(FORMAT csv, DELIMITER ';', NULL 'NA', QUOTE '#', ESCAPE '\\')",
+                        List.of("1;#a\\#b\\\\#;NA\n2;#NA#;1\n3;NAB;1"));
+        for (Map.Entry<String, List<String>> entry : inputsByOptions.entrySet()) {
+            for (String input : entry.getValue()) {
+                servers.compareAction("ana", input, connection -> {
+                    Sql.execute(connection, "TRUNCATE l");
+                    return getCopyApi(connection).copyIn("COPY l FROM STDIN " + entry.getKey(), new StringReader(input))
+                            + " " + Sql.queryRows(connection, "SELECT * FROM l ORDER BY 1");
+                });
+            }
+        }
+        servers.compareAction("ana", "binary", connection -> {
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
+            getCopyApi(connection)
+                    .copyOut(
+                            "COPY (SELECT nullif(n % 9, 0)::text, n FROM generate_series(1, 300000) n) TO STDOUT BINARY",
+                            output);
+            return getCopyApi(connection)
+                    .copyIn("COPY l (note, id) FROM STDIN BINARY", new ByteArrayInputStream(output.toByteArray()));
+        });
+        servers.compareAction("ana", "a late error", connection -> {
+            try {
+                return getCopyApi(connection)
+                        .copyIn("COPY l FROM STDIN csv", new StringReader("1,\"a\",1\n".repeat(400_000) + "x,a,1\n"));
+            } catch (SQLException e) {
+                return e.getMessage().contains("line 400001, column id");
+            }
+        });
+        servers.compareScript("ana2: SELECT count(*), count(note), sum(id), sum(amount) FROM l");
+    }
+
+    @Test
+    void jdbcBatchesInferTheirParameterTypes() throws Exception {
+        servers.compareScript("ana: CREATE TABLE m (id int PRIMARY KEY, note varchar(9), due date)");
+        for (String sql : List.of(
+                "INSERT INTO m (note, due, id) VALUES (?, ?, ?)",
+                "UPDATE m SET note = note || ?, due = ? WHERE id = ? * 2")) {
+            servers.compareAction("ana", sql, connection -> {
+                try (var statement = connection.prepareStatement(sql)) {
+                    for (int id = 0; id < 300; id++) {
+                        statement.setString(1, id % 7 == 0 ? null : "n" + id);
+                        statement.setObject(2, "2020-01-0" + (id % 9 + 1), Types.OTHER);
+                        statement.setLong(3, id);
+                        statement.addBatch();
+                    }
+                    return Arrays.toString(statement.executeBatch());
+                }
+            });
+        }
+        servers.compareScript("ana2: SELECT * FROM m ORDER BY id");
+    }
+
+    private static CopyManager getCopyApi(Connection connection) throws SQLException {
+        return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+}

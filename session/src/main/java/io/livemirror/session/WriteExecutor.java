@@ -1,0 +1,331 @@
+package io.livemirror.session;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.Grant.Privilege;
+import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.definition.ddl.CatalogChange;
+import io.livemirror.definition.ddl.DefinitionCompiler;
+import io.livemirror.definition.ddl.RowChange;
+import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.execution.function.PostgresNames;
+import io.livemirror.sql.ast.DefinitionStatement;
+import io.livemirror.sql.ast.ParsedStatement;
+import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.ast.WriteStatement;
+import io.livemirror.sql.ast.WriteStatement.ActionKind;
+import io.livemirror.sql.binder.WriteQueries;
+import io.livemirror.sql.parser.SqlParser;
+import io.livemirror.sql.planner.PlannedQuery;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.Relation.Column;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements that change definitions or rows. A write runs a query, stores its result as files, and adds those to the transaction. */
+final class WriteExecutor {
+    private final SessionState state;
+    private final QueryRunner queries;
+
+    /** A target table, the privileges that a statement needs on it, and the query that computes the statement's effect. */
+    private record BoundWrite(WritableTable table, Set<Privilege> privileges, ParsedStatement query) {}
+
+    WriteExecutor(SessionState state, QueryRunner queries) {
+        this.state = state;
+        this.queries = queries;
+    }
+
+    /** Returns the plan that determines the statement's parameters, or null if it can have none. */
+    @Nullable
+    PlannedQuery planWrite(String text, WriteStatement statement, List<DataType> declaredTypes) {
+        ParsedStatement query = switch (statement) {
+            case WriteStatement.CreateTableAs create ->
+                new ParsedStatement(create.query().select(), text);
+            case WriteStatement.Insert _, WriteStatement.Modify _, WriteStatement.Merge _ ->
+                bindWrite(text, statement).query;
+            case WriteStatement.Truncate _, WriteStatement.CopyFrom _, WriteStatement.Refresh _ -> null;
+        };
+        return query == null
+                ? null
+                : queries.planQuery(query.text(), (Statement.Select) query.statement(), declaredTypes)
+                        .query();
+    }
+
+    String runDefinition(DefinitionStatement statement) {
+        CatalogChange change = compileDefinition(statement);
+        state.transaction.addDefinition(change, state::sendNotice);
+        if (statement instanceof DefinitionStatement.CreateIndex index && index.isUnique()) {
+            try (TableWrite write = openWrite(resolveTable(index.table()), Set.of())) {
+                write.checkAllRows();
+            }
+        }
+        return change.commandTag();
+    }
+
+    /** Returns the command tag. */
+    String runWrite(Portal portal, WriteStatement statement) {
+        return switch (statement) {
+            case WriteStatement.CreateTableAs create -> createTable(portal, create);
+            case WriteStatement.Insert _ -> "INSERT 0 " + applyQuery(portal, statement);
+            case WriteStatement.Modify modify -> modify.action().kind() + " " + applyQuery(portal, statement);
+            case WriteStatement.Merge _ -> "MERGE " + applyQuery(portal, statement);
+            case WriteStatement.Refresh _ -> {
+                applyQuery(portal, statement);
+                yield "REFRESH MATERIALIZED VIEW";
+            }
+            case WriteStatement.CopyFrom copy -> "COPY " + copyRows(copy);
+            case WriteStatement.Truncate truncate -> {
+                for (QualifiedName name : truncate.tables()) {
+                    try (TableWrite write = openWrite(resolvePlainTable(name), Set.of(Privilege.TRUNCATE))) {
+                        write.deleteAllRows();
+                        write.finishWrite();
+                    }
+                }
+                yield "TRUNCATE TABLE";
+            }
+        };
+    }
+
+    private CatalogChange compileDefinition(DefinitionStatement statement) {
+        if (state.transaction.isReadOnly()) {
+            throw new LivemirrorException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change definitions in a read-only transaction");
+        }
+        Catalog catalog = state.transaction.prepareDefinition();
+        return new DefinitionCompiler(state.service.sourceStatements, state.service.environment.requiresPassword())
+                .compileStatement(
+                        statement,
+                        catalog,
+                        state.getAuthorization(),
+                        state.getSearchPath(),
+                        new StatementContext(state, catalog, List.of()));
+    }
+
+    private String createTable(Portal portal, WriteStatement.CreateTableAs create) {
+        PreparedStatement query =
+                prepareQuery(portal, new ParsedStatement(create.query().select(), getText(portal)));
+        List<Column> columns = queries.describeSelect(query);
+        CatalogChange change = compileDefinition(new DefinitionStatement.CreateResultTable(create, columns));
+        // The table is added once the query has started, because it could hide one that the query reads.
+        Catalog before = state.transaction.getNewestCatalog();
+        CatalogEditor trial = new CatalogEditor(before);
+        change.edit().apply(trial, _ -> {});
+        WritableTable table = trial.getCatalog()
+                .getWorkspaces()
+                .findTable(candidate -> !before.getWorkspaces()
+                        .tables()
+                        .containsKey(candidate.getSchema().id()));
+        if (table == null) {
+            state.sendNotice("relation \"%s\" already exists, skipping"
+                    .formatted(create.query().name().name()));
+            return change.commandTag();
+        }
+        if (!create.withData()) {
+            state.transaction.addDefinition(change, state::sendNotice);
+            return change.commandTag();
+        }
+        try (RowSource rows = queries.startQuery(query, portal.parameters, columns)) {
+            state.reportSnapshot(rows.getSnapshotMicros(), true);
+            state.transaction.addDefinition(change, state::sendNotice);
+            state.transaction.interruptDefinitions();
+            try (TableWrite write = new TableWrite(state, state.transaction.getNewestCatalog(), table, Set.of())) {
+                write.insertRows(rows, table.getSchema().columns());
+                return "SELECT " + write.finishWrite();
+            }
+        }
+    }
+
+    private long applyQuery(Portal portal, WriteStatement statement) {
+        BoundWrite bound = bindWrite(getText(portal), statement);
+        TableWrite.requirePermission(state, loadCatalog(), bound.table, bound.privileges);
+        QueryRunner.Execution execution = (statement instanceof WriteStatement.Refresh
+                        ? new QueryRunner(state, false)
+                        : queries)
+                .startExecution(prepareQuery(portal, bound.query), portal.parameters, null);
+        try (RowSource rows = execution.rows();
+                TableWrite write = new TableWrite(state, execution.plan().catalog(), bound.table, bound.privileges)) {
+            state.reportSnapshot(rows.getSnapshotMicros(), true);
+            TableSchema schema = bound.table.getSchema();
+            switch (statement) {
+                case WriteStatement.Insert insert ->
+                    write.insertRows(
+                            rows,
+                            new WriteQueries(schema)
+                                    .resolveColumns(insert.columnNames())
+                                    .subList(
+                                            0,
+                                            execution.plan().query().columns().size()));
+                case WriteStatement.Refresh _ -> {
+                    write.deleteAllRows();
+                    write.insertRows(rows, schema.columns());
+                }
+                default -> write.applyActions(rows, statement instanceof WriteStatement.Merge);
+            }
+            return write.finishWrite();
+        }
+    }
+
+    private long copyRows(WriteStatement.CopyFrom copy) {
+        WritableTable table = resolvePlainTable(copy.table());
+        List<ColumnSchema> columns = new WriteQueries(table.getSchema()).resolveColumns(copy.columnNames());
+        CopyOptions options = CopyOptions.parse(
+                copy.options(),
+                columns.stream()
+                        .map(column -> new Column(column.name(), column.type()))
+                        .toList());
+        if (options.format() == CopyOptions.Format.BATCHES || copy.options().containsKey("force_quote")) {
+            throw LivemirrorException.createUnsupported("COPY FROM with FORCE_QUOTE or in format BATCHES");
+        }
+        CopyDecoder decoder = new CopyDecoder(options, table.getSchema(), columns, state.getTimeZone());
+        try (TableWrite write = openWrite(table, Set.of(Privilege.INSERT))) {
+            CopySplitter splitter = new CopySplitter(
+                    options,
+                    columns.size(),
+                    write.getTargetInputBytes(),
+                    state.receiver.startCopyInput(options.format() == CopyOptions.Format.BINARY, columns.size()),
+                    state.activity::throwIfCancelled);
+            splitter.readChunks(chunk -> write.insertLazily(
+                    columns, chunk.recordCount(), chunk.estimatedBytes(), () -> decoder.decodeChunk(chunk)));
+            return write.finishWrite();
+        }
+    }
+
+    private TableWrite openWrite(WritableTable table, Set<Privilege> privileges) {
+        state.confirmRights();
+        Catalog catalog = loadCatalog();
+        TableWrite.requirePermission(state, catalog, table, privileges);
+        return new TableWrite(state, catalog, table, privileges);
+    }
+
+    private BoundWrite bindWrite(String text, WriteStatement statement) {
+        return switch (statement) {
+            case WriteStatement.Insert insert ->
+                bindQuery(
+                        text,
+                        resolvePlainTable(insert.table()),
+                        Stream.of(ActionKind.INSERT),
+                        translator -> translator.translateInsert(insert));
+            case WriteStatement.Modify modify ->
+                bindQuery(
+                        text,
+                        resolvePlainTable(modify.target().name()),
+                        Stream.of(modify.action().kind()),
+                        translator -> translator.translateModify(modify));
+            case WriteStatement.Merge merge ->
+                bindQuery(
+                        text,
+                        resolvePlainTable(merge.target().name()),
+                        merge.clauses().stream().map(clause -> clause.action().kind()),
+                        translator -> translator.translateMerge(merge));
+            case WriteStatement.Refresh refresh -> {
+                WritableTable table = resolveTable(refresh.name());
+                Catalog catalog = loadCatalog();
+                ViewDefinition view = catalog.views()
+                        .get(RowChange.reloadTable(catalog, table).viewId());
+                if (view == null) {
+                    throw new LivemirrorException(
+                            SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a materialized view".formatted(refresh.name()));
+                }
+                String sql = "TABLE " + view.schemaName() + "." + PostgresNames.quoteIdentifier(view.name());
+                WriteStatement.Insert insert = new WriteStatement.Insert(
+                        null,
+                        refresh.name(),
+                        List.of(),
+                        List.of(),
+                        SqlParser.parseSelect(sql).query(),
+                        List.of());
+                yield new BoundWrite(
+                        table,
+                        Set.of(Privilege.MAINTAIN),
+                        bindQuery(sql, table, Stream.empty(), translator -> translator.translateInsert(insert)).query);
+            }
+            default -> throw new IllegalArgumentException("statement=" + statement.getClass() + " has no target query");
+        };
+    }
+
+    private static BoundWrite bindQuery(
+            String text,
+            WritableTable table,
+            Stream<ActionKind> actions,
+            Function<WriteQueries, Statement.Select> translation) {
+        Set<Privilege> privileges = actions.filter(kind -> kind != ActionKind.NOTHING)
+                .map(kind -> Privilege.valueOf(kind.name()))
+                .collect(Collectors.toSet());
+        // The plan cache identifies a query by its text, and this query also depends on the table's definition.
+        TableSchema schema = table.getSchema();
+        String cacheKey = text + '\0' + table.storageId() + '\0' + schema;
+        return new BoundWrite(
+                table, privileges, new ParsedStatement(translation.apply(new WriteQueries(schema)), cacheKey));
+    }
+
+    private WritableTable resolvePlainTable(QualifiedName name) {
+        WritableTable table = resolveTable(name);
+        if (table.isMaterializedView()) {
+            throw new LivemirrorException(
+                    SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"%s\"".formatted(name));
+        }
+        return table;
+    }
+
+    private WritableTable resolveTable(QualifiedName name) {
+        Catalog catalog = loadCatalog();
+        Relation relation = state.getSearchPath().findRelation(catalog, name.schemaName(), name.name());
+        // A commit on another node, which can have given the name to another table, can have missed this one.
+        if ((relation == null || !isPrivate(catalog, relation))
+                && state.service.environment.propagator().confirmCatalog().version() > catalog.version()) {
+            catalog = loadCatalog();
+            relation = state.getSearchPath().findRelation(catalog, name.schemaName(), name.name());
+        }
+        if (relation == null) {
+            throw new LivemirrorException(
+                    SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name), name.position(), null);
+        }
+        WritableTable table = catalog.getWorkspaces().tables().get(SearchPath.getRelationId(catalog, relation));
+        if (table == null) {
+            throw new LivemirrorException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "cannot change \"%s\": mirrored tables, views and system tables are read-only".formatted(name));
+        }
+        return table;
+    }
+
+    /** Returns whether {@code relation} is temporary, or the transaction has already changed it. */
+    private boolean isPrivate(Catalog catalog, Relation relation) {
+        int relationId = SearchPath.getRelationId(catalog, relation);
+        PendingDefinitions pending = state.transaction.getDefinitions();
+        return relationId >= WritableTable.FIRST_TEMPORARY_ID
+                || (pending != null
+                        && !Objects.equals(
+                                pending.base().getWorkspaces().tables().get(relationId),
+                                pending.catalog().getWorkspaces().tables().get(relationId)));
+    }
+
+    /** Returns the catalog that a query would be planned in now. */
+    private Catalog loadCatalog() {
+        Catalog committed = state.transaction.getCommittedCatalog();
+        return state.transaction.getDefinitions() == null
+                ? committed
+                : state.transaction.rebaseDefinitions(committed).catalog();
+    }
+
+    private static String getText(Portal portal) {
+        return Objects.requireNonNull(portal.statement.parsed()).text();
+    }
+
+    private static PreparedStatement prepareQuery(Portal portal, ParsedStatement query) {
+        return new PreparedStatement(
+                query, portal.statement.declaredTypes(), portal.statement.parameterTypes(), null, 0);
+    }
+}

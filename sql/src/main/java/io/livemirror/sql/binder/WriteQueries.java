@@ -1,0 +1,236 @@
+package io.livemirror.sql.binder;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.execution.scan.GatewayTables;
+import io.livemirror.sql.ast.ExpressionNode;
+import io.livemirror.sql.ast.ExpressionNode.Constant;
+import io.livemirror.sql.ast.ExpressionNode.ConstantKind;
+import io.livemirror.sql.ast.FromItem;
+import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.ast.WriteStatement;
+import io.livemirror.sql.ast.WriteStatement.Action;
+import io.livemirror.sql.ast.WriteStatement.ActionKind;
+import io.livemirror.sql.ast.WriteStatement.MatchKind;
+import io.livemirror.sql.ast.WriteStatement.MergeClause;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates a write to {@code table} to the query that computes its effect. That of INSERT returns the new rows. The others return
+ * the old row's id, the ordinal of the {@link ActionKind} and, except for DELETE, all columns of the new row.
+ */
+public record WriteQueries(TableSchema table) {
+    public static final int ROW_ID_INDEX = 0;
+    public static final int ACTION_INDEX = 1;
+    public static final int FIRST_VALUE_INDEX = 2;
+
+    private static final ExpressionNode NULL = new Constant(ConstantKind.NULL, "null", 0);
+    private static final ExpressionNode TRUE = new Constant(ConstantKind.BOOLEAN, "true", 0);
+    private static final String SOURCE_NAME = "\0source";
+
+    /** Returns the columns with {@code names}, or all if there are none. */
+    public List<ColumnSchema> resolveColumns(List<String> names) {
+        List<ColumnSchema> columns = new ArrayList<>();
+        for (String name : names) {
+            int index = table.findColumnIndex(name);
+            if (index < 0) {
+                throw new LivemirrorException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"%s\" of relation \"%s\" does not exist".formatted(name, table.name()));
+            }
+            if (names.indexOf(name) != columns.size()) {
+                throw new LivemirrorException(
+                        SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once".formatted(name));
+            }
+            columns.add(table.columns().get(index));
+        }
+        return names.isEmpty() ? table.columns() : columns;
+    }
+
+    /** The result has the first of the statement's {@linkplain #resolveColumns columns}. */
+    public Statement.Select translateInsert(WriteStatement.Insert insert) {
+        List<ColumnSchema> columns = resolveColumns(insert.columnNames());
+        boolean hasNames = !insert.columnNames().isEmpty();
+        Query query = insert.query();
+        List<List<ExpressionNode>> rows = new ArrayList<>();
+        for (List<ExpressionNode> row : insert.rows()) {
+            checkValueCount(row.size(), columns.size(), hasNames);
+            rows.add(
+                    row.isEmpty()
+                            ? List.of(assignValue(null, columns.getFirst()))
+                            : IntStream.range(0, row.size())
+                                    .mapToObj(index -> assignValue(row.get(index), columns.get(index)))
+                                    .toList());
+        }
+        return createSelect(
+                insert.with(),
+                query == null
+                        ? new Query.ValuesBody(rows)
+                        : new Query.AssignedBody(
+                                query, columns.stream().map(ColumnSchema::type).toList(), hasNames),
+                insert.stalenessHints());
+    }
+
+    public Statement.Select translateModify(WriteStatement.Modify modify) {
+        List<ExpressionNode> values = listValues(modify.action(), modify.target());
+        return createSelect(
+                modify.with(),
+                createBody(
+                        modify.action().kind() == ActionKind.DELETE ? values.subList(0, FIRST_VALUE_INDEX) : values,
+                        Stream.concat(Stream.of(qualifyTarget(modify.target())), modify.from().stream())
+                                .toList(),
+                        modify.where()),
+                modify.stalenessHints());
+    }
+
+    /** Each kind of match is one branch of a union, in which only the relations that its clauses may name are visible. */
+    public Statement.Select translateMerge(WriteStatement.Merge merge) {
+        List<MatchKind> matches =
+                merge.clauses().stream().map(MergeClause::match).distinct().toList();
+        Query.With with = merge.with();
+        FromItem source = merge.source();
+        if (matches.size() > 1 && source instanceof FromItem.Subquery subquery) {
+            // All branches must see the same rows, also of a query whose result varies.
+            List<Query.CommonTable> tables = new ArrayList<>(with == null ? List.of() : with.tables());
+            tables.add(new Query.CommonTable(SOURCE_NAME, List.of(), true, subquery.query(), 0));
+            with = new Query.With(with != null && with.recursive(), tables);
+            source = new FromItem.Table(new QualifiedName(null, SOURCE_NAME, 0), subquery.alias());
+        }
+        List<Query> branches = new ArrayList<>();
+        for (MatchKind match : matches) {
+            branches.add(Query.of(createBranch(merge, source, match)));
+        }
+        return createSelect(
+                with,
+                branches.size() == 1
+                        ? branches.getFirst().body()
+                        : new Query.SetOperation(Query.SetOperator.UNION, true, branches, 0),
+                merge.stalenessHints());
+    }
+
+    static void checkValueCount(int valueCount, int columnCount, boolean requiresAllColumns) {
+        if (valueCount > columnCount || (requiresAllColumns && valueCount < columnCount)) {
+            throw new LivemirrorException(
+                    SqlState.SYNTAX_ERROR,
+                    valueCount > columnCount
+                            ? "INSERT has more expressions than target columns"
+                            : "INSERT has more target columns than expressions");
+        }
+    }
+
+    private Query.Body createBranch(WriteStatement.Merge merge, FromItem source, MatchKind match) {
+        List<MergeClause> clauses = merge.clauses().stream()
+                .filter(clause -> clause.match() == match)
+                .toList();
+        List<List<ExpressionNode>> clauseValues = clauses.stream()
+                .map(clause -> listValues(clause.action(), merge.target()))
+                .toList();
+        List<ExpressionNode> values = new ArrayList<>();
+        for (ExpressionNode otherwise :
+                listValues(new Action(ActionKind.NOTHING, List.of(), List.of()), merge.target())) {
+            values.add(new ExpressionNode.Case(
+                    null,
+                    IntStream.range(0, clauses.size())
+                            .mapToObj(index -> new ExpressionNode.WhenClause(
+                                    Objects.requireNonNullElse(
+                                            clauses.get(index).condition(), TRUE),
+                                    clauseValues.get(index).get(values.size())))
+                            .toList(),
+                    otherwise,
+                    0));
+        }
+        FromItem target = qualifyTarget(merge.target());
+        return switch (match) {
+            case MATCHED -> createBody(values, List.of(target, source), merge.condition());
+            case NOT_MATCHED_BY_SOURCE ->
+                createBody(values, List.of(target), createNoMatchTest(source, merge.condition()));
+            case NOT_MATCHED -> createBody(values, List.of(source), createNoMatchTest(target, merge.condition()));
+        };
+    }
+
+    private static ExpressionNode createNoMatchTest(FromItem relation, ExpressionNode condition) {
+        return new ExpressionNode.Not(
+                new ExpressionNode.Subquery(
+                        ExpressionNode.SubqueryKind.EXISTS,
+                        Query.of(createBody(List.of(), List.of(relation), condition)),
+                        0),
+                0);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The ordinal does not outlast the statement.
+    private List<ExpressionNode> listValues(Action action, FromItem.Table target) {
+        String qualifier =
+                target.alias() == null ? table.name() : target.alias().name();
+        ActionKind kind = action.kind();
+        List<ColumnSchema> assigned = resolveColumns(action.columnNames());
+        checkValueCount(
+                action.values().size(), assigned.size(), !action.columnNames().isEmpty());
+        List<ExpressionNode> values = new ArrayList<>();
+        values.add(
+                kind == ActionKind.UPDATE || kind == ActionKind.DELETE
+                        ? new ExpressionNode.ColumnName(List.of(qualifier, GatewayTables.ROW_ID_COLUMN.name()), 0)
+                        : assignValue(NULL, GatewayTables.ROW_ID_COLUMN));
+        values.add(new Constant(ConstantKind.INTEGER, Integer.toString(kind.ordinal()), 0));
+        for (ColumnSchema column : table.columns()) {
+            int index = assigned.subList(0, action.values().size()).indexOf(column);
+            values.add(
+                    index >= 0
+                            ? assignValue(action.values().get(index), column)
+                            : switch (kind) {
+                                case UPDATE -> new ExpressionNode.ColumnName(List.of(qualifier, column.name()), 0);
+                                case INSERT -> assignValue(null, column);
+                                case DELETE, NOTHING -> assignValue(NULL, column);
+                            });
+        }
+        return values;
+    }
+
+    /** A null {@code value} means the column's default. */
+    private static ExpressionNode assignValue(@Nullable ExpressionNode value, ColumnSchema column) {
+        if (value == null
+                || (value instanceof ExpressionNode.ValueKeyword keyword
+                        && keyword.keyword().equals(WriteStatement.DEFAULT_KEYWORD))) {
+            String text = column.defaultText();
+            return assignValue(text == null ? NULL : new Constant(ConstantKind.STRING, text, 0), column);
+        }
+        return new ExpressionNode.AssignmentCast(value, column.type(), value.position());
+    }
+
+    /** A qualified name cannot mean a WITH query. */
+    private FromItem qualifyTarget(FromItem.Table target) {
+        return new FromItem.Table(
+                new QualifiedName(
+                        table.schemaName(), table.name(), target.name().position()),
+                target.alias());
+    }
+
+    private static Query.Body createBody(
+            List<ExpressionNode> values, List<FromItem> from, @Nullable ExpressionNode where) {
+        return new Query.SelectBody(
+                false,
+                List.of(),
+                values.stream()
+                        .map(value -> new Query.SelectItem(value, "value"))
+                        .toList(),
+                from,
+                where,
+                null,
+                null,
+                Map.of());
+    }
+
+    private static Statement.Select createSelect(
+            Query.@Nullable With with, Query.Body body, List<String> stalenessHints) {
+        return new Statement.Select(new Query(with, body, List.of(), null, null, false), stalenessHints);
+    }
+}
