@@ -266,7 +266,7 @@ public final class TableFileWriter implements AutoCloseable {
         try {
             // Training a compressor would cost far more than encoding a few rows.
             DataFileWriter writer = new DataFileWriter(
-                    output, rowCount, rowCount < EncodedColumn.BLOCK_ROW_COUNT ? null : new HashMap<>());
+                    output, rowCount, rowCount < EncodedColumn.BLOCK_ROW_COUNT ? null : new HashMap<>(), true);
             for (int index = 0; index < columns.size(); index++) {
                 checkOpen();
                 writer.writeColumn(columns.get(index).id(), columns.get(index).type(), slices.apply(index));
