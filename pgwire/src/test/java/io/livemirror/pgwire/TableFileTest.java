@@ -146,6 +146,7 @@ class TableFileTest {
                 "CREATE TABLE v (id int CHECK (id > 0))",
                 "CREATE TABLE v (id int REFERENCES t)",
                 "CREATE TABLE v (id serial)",
+                "SET LOCAL as_of_timestamp = '2020-01-01'; TABLE t",
                 "ALTER TABLE t ADD code int UNIQUE",
                 "CREATE VIEW v AS TABLE private",
                 "GRANT SELECT ON private TO PUBLIC",

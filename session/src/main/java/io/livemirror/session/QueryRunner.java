@@ -353,6 +353,13 @@ final class QueryRunner {
         if (options.hasAsOfTimestamp() && !listTables(plan).isEmpty()) {
             snapshots.requireHeldDefinitions(plan.query.reads(), plan.committedCatalog, options);
         }
+        // A client such as Trino unites one such query per source, and would get each row of the table from all of
+        // them.
+        if (options.hasAsOfTimestamp()
+                && !listWritableTables(plan.query, plan.catalog).stream().allMatch(WritableTable::isTemporary)) {
+            throw LivemirrorException.createUnsupported(
+                    "reading a writable table with as_of_timestamp or through Trino");
+        }
         requireReferenceSources(plan);
         KnownEnums.requireSameStagedLabels(
                 plan.catalog, plan.query.reads(), state.settings.getValue(Settings.SNAPSHOT_SOURCES));
