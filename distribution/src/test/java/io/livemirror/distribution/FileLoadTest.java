@@ -142,6 +142,16 @@ class FileLoadTest {
     }
 
     @Test
+    void emptyLineOfASingleColumnCanBeAnEmptyString() throws Exception {
+        cluster.execute("DROP TABLE item; CREATE TABLE item (code text PRIMARY KEY)");
+        cluster.execute("ALTER TABLE item SET SOURCE shard MIGRATED AT SEQUENCE 1");
+        Path file = writeFile("column.csv", "\ncode\na\n\nb\n");
+        assertThat(load(List.of("--null", "NULL"), file).requireFailure()).contains("line 4", "blank row");
+        load(file).requireSuccess();
+        waitForRows("TABLE item ORDER BY code", "a", "b");
+    }
+
+    @Test
     void parquetOfAnotherWriterInEveryCompression() throws Exception {
         cluster.execute("""
                 ALTER TABLE item ADD b boolean, ADD r real, ADD big numeric(30,2), ADD day date, ADD tm time, ADD ts timestamp,

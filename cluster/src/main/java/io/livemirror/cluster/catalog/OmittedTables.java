@@ -73,17 +73,24 @@ public final class OmittedTables {
                         String.join(",", excludedNames).replace("'", "''"));
     }
 
-    /** Returns whether another source publishes {@code table} under a name that the connector of {@code source} has yet to look up. */
+    /** Returns whether {@code table} has a name that the connector of {@code source} has yet to look up. */
     public static boolean isLookupPending(Catalog catalog, TableDefinition table, SourceDefinition source) {
         Map<String, Boolean> recorded =
                 source.origin() == null ? null : source.origin().unpublishedByName();
         if (recorded == null || source.finished()) {
             return false;
         }
-        TableOrigin origin = catalog.bindings().getOrigin(table.schema().id());
-        return listCheckedNames(catalog, table, source).stream()
-                .anyMatch(name -> !recorded.containsKey(name)
-                        && listPublishedNames(catalog, origin).contains(name));
+        return !recorded.keySet().containsAll(listCheckedNames(catalog, table, source));
+    }
+
+    /** Returns whether {@code source}, which does not fill {@code table}, is its reference source although another publishes it. */
+    public static boolean lacksReferenceCopy(Catalog catalog, TableDefinition table, SourceDefinition source) {
+        return source.origin() != null
+                && source.name().equals(table.referenceSourceName())
+                && !listPublishedNames(
+                                catalog,
+                                catalog.bindings().getOrigin(table.schema().id()))
+                        .isEmpty();
     }
 
     private static Set<String> listPublishedNames(Catalog catalog, TableOrigin origin) {

@@ -52,7 +52,7 @@ public record SourceOrigin(
                 connectorName, connectionUrl, options, reloadCounts, ownerId, generation, names, unpublishedByName);
     }
 
-    public SourceOrigin withUnpublishedByName(Map<String, Boolean> lookups) {
+    public SourceOrigin withUnpublishedByName(@Nullable Map<String, Boolean> lookups) {
         return new SourceOrigin(
                 connectorName, connectionUrl, options, reloadCounts, ownerId, generation, excludedTables, lookups);
     }

@@ -39,6 +39,15 @@ final class BindingChecker {
         return minMicros;
     }
 
+    /** Returns whether a connector has yet to record if its database has one of the scanned tables. */
+    static boolean isLookupPending(QueryRequest request, List<SourceDefinition> sources) {
+        Catalog catalog = request.catalog();
+        return listScans(request).stream()
+                .map(scan -> catalog.tables().get(scan.table().id()))
+                .anyMatch(table -> table != null
+                        && sources.stream().anyMatch(source -> OmittedTables.isLookupPending(catalog, table, source)));
+    }
+
     static void checkScans(QueryRequest request, QuerySnapshot snapshot) {
         listScans(request).forEach(scan -> checkScan(scan, request.catalog(), snapshot));
     }
@@ -96,6 +105,9 @@ final class BindingChecker {
                 if (problem == null && OmittedTables.isLookupPending(catalog, table, source)) {
                     problem =
                             "its connector has not yet checked whether the source has this table; retry, or see the source's error in system.sources";
+                } else if (problem == null && OmittedTables.lacksReferenceCopy(catalog, table, source)) {
+                    problem =
+                            "it is the reference source, and lacks or excludes the table; choose another with ALTER TABLE ... SET REFERENCE SOURCE";
                 }
             }
             if (origin.awaitedSourceIds().contains(source.id())

@@ -202,7 +202,9 @@ final class GatewayQuery {
         // A migration is in the catalog a moment before its effects are in a snapshot.
         long minMicros = BindingChecker.findMinTimestamp(request, sources);
         long deadlineNanos = System.nanoTime() + MIGRATION_TIMEOUT_NANOS;
-        while (timestampMicros < minMicros
+        // The end of a lookup changes the catalog, which restarts the statement.
+        boolean isLookupPending = BindingChecker.isLookupPending(request, sources);
+        while ((timestampMicros < minMicros || isLookupPending)
                 && !request.snapshotOptions().hasAsOfTimestamp()
                 && System.nanoTime() - deadlineNanos < 0) {
             ClusterWatermarks watermarks = services.node.watermarks();

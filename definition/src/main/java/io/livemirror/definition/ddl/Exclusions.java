@@ -3,7 +3,9 @@ package io.livemirror.definition.ddl;
 import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
@@ -51,6 +53,24 @@ final class Exclusions {
             }
         }
         editor.putOrigin(before.id(), origin.build());
+        if (!origin.excludedColumnNames.equals(stored.excludedColumnNames())) {
+            dropPendingColumns(editor, before.id(), stored);
+        }
+    }
+
+    /** A column that queries have never seen, as that of a staged source, can be a copy of an excluded one. */
+    private static void dropPendingColumns(CatalogEditor editor, int tableId, TableOrigin origin) {
+        TableDefinition table =
+                Objects.requireNonNull(editor.getCatalog().tables().get(tableId));
+        TableEditor tableEditor = TableEditor.alterTable(table);
+        for (ColumnSchema column : table.schema().columns()) {
+            if (HiddenColumns.isHidden(column)
+                    && !origin.sourceColumnNames().containsKey(column.id())
+                    && !table.schema().keyColumnIds().contains(column.id())) {
+                tableEditor.dropColumn(column.name());
+            }
+        }
+        editor.putTable(tableEditor.build());
     }
 
     /** Resumes the mirroring of a dropped table if {@code table}, which is new or renamed, has its name. */

@@ -53,6 +53,10 @@ public final class OrphanedTables {
 
     /** Returns the mirrored tables that a database with the tables {@code publishedNames} lacks, and can have renamed to {@code table}. */
     public static List<Integer> listPredecessorIds(Catalog catalog, TableSchema table, Set<String> publishedNames) {
+        // With a schema for each tenant, the other shards' tables of this name are those of other tenants.
+        boolean hasTenantSchemas = catalog.schemaNames().stream()
+                .anyMatch(name -> !name.equals(table.schemaName())
+                        && publishedNames.contains(BindingRegistry.formatName(name, table.name())));
         List<Integer> tableIds = new ArrayList<>();
         for (TableSchema other : listTables(catalog, id -> id != table.id())) {
             TableOrigin origin = catalog.bindings().getOrigin(other.id());
@@ -61,7 +65,9 @@ public final class OrphanedTables {
                                     && publishedNames.contains(group.binding().name()))
                     && Collections.disjoint(origin.droppedSourceNames(), publishedNames)
                     && !publishedNames.contains(BindingRegistry.formatName(other))
-                    && other.schemaName().equals(table.schemaName())
+                    && (hasTenantSchemas
+                            ? other.schemaName().equals(table.schemaName())
+                            : sharesSchemaOrName(table, other))
                     && hasMostColumns(
                             table, Set.copyOf(origin.sourceColumnNames().values()))) {
                 tableIds.add(other.id());
@@ -112,8 +118,7 @@ public final class OrphanedTables {
                 continue;
             }
             newTables.stream()
-                    .filter(other ->
-                            other.schemaName().equals(table.schemaName()) && hasMostColumns(other, columnNames))
+                    .filter(other -> sharesSchemaOrName(table, other) && hasMostColumns(other, columnNames))
                     .findFirst()
                     .ifPresent(other -> {
                         addAwaitedSource(editor, table.id(), sourceId);
@@ -122,6 +127,11 @@ public final class OrphanedTables {
                                         .formatted(table.formatName(), other.formatName()));
                     });
         }
+    }
+
+    /** RENAME TO keeps a table's schema, and SET SCHEMA keeps its name. */
+    private static boolean sharesSchemaOrName(TableSchema table, TableSchema other) {
+        return other.schemaName().equals(table.schemaName()) || other.name().equals(table.name());
     }
 
     private static boolean hasMostColumns(TableSchema table, Set<String> columnNames) {

@@ -141,7 +141,7 @@ public final class TableEditor {
         unroundedDefaults.put(getColumn(columnName).id(), text);
     }
 
-    void setComputedDefault(String columnName) {
+    public void setComputedDefault(String columnName) {
         hasNewComputedDefault |=
                 computedDefaultColumnIds.add(getColumn(columnName).id());
     }

@@ -1,5 +1,6 @@
 package io.livemirror.distribution.postgres;
 
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -36,6 +37,32 @@ class ExcludedColumnTest extends TwoShardTestBase {
         cluster.execute(second.formatCreateSource());
         waitForLoads();
         assertThat(queryShards("TABLE person")).containsExactly("1|a", "1|a");
+    }
+
+    @Test
+    void hiddenCopyOfAStagedSourceIsNotShownOnActivation() throws Exception {
+        executeOnShards("CREATE TABLE card (number int PRIMARY KEY, pin text); INSERT INTO card VALUES (1, 'secret')");
+        waitForLoads();
+        cluster.execute("DROP SOURCE " + second.name());
+        second.execute("ALTER TABLE card ADD copy text; UPDATE card SET copy = pin");
+        cluster.execute(second.formatCreateSource() + " WITH (staged)");
+        assertEqualAfterLoad(second, "SELECT pin FROM card");
+        cluster.execute("ALTER TABLE card DROP pin");
+        waitUntil(() -> cluster.execute("ALTER SOURCE %s ACTIVATE".formatted(second.name())));
+        runMigration("INSERT INTO card VALUES (2)");
+        assertThat(listColumnNames("card")).containsExactly("number");
+
+        cluster.execute("ALTER TABLE card ADD copy text");
+        assertEqualAfterLoad(second, "SELECT number, copy FROM card");
+    }
+
+    @Test
+    void columnStaysOutOfAnExcludedTableThatIsRenamed() throws Exception {
+        cluster.execute("DROP SOURCE " + second.name());
+        cluster.execute("ALTER SOURCE %s SET (excluded_tables = 'person')".formatted(shard.name()));
+        waitForLoads();
+        runMigration("ALTER TABLE person RENAME TO customer");
+        assertThat(queryShards("TABLE customer")).containsExactly("1|a");
     }
 
     @Test

@@ -137,6 +137,58 @@ class MigratedSourceTest extends MirrorTestBase {
     }
 
     @Test
+    void tableInAnotherSchemaFailsAndKeepsADroppedColumnOut() throws Exception {
+        String migration = "CREATE SCHEMA shop; ALTER TABLE item SET SCHEMA shop";
+        mirrorItem(shard);
+        cluster.execute("ALTER TABLE item DROP price");
+        Shard added = mirrorItem(createShard(), migration);
+        assertRefused("SELECT count(*) FROM item", added);
+        assertRefused("SELECT count(*) FROM shop.item", shard);
+
+        shard.execute(migration);
+        waitForRows("TABLE shop.item", "1|3", "1|3");
+    }
+
+    @Test
+    void renamedTableThatIsPublishedLaterFails() throws Exception {
+        String migration = "ALTER TABLE item RENAME TO article";
+        mirrorItem(shard);
+        Shard added = mirrorItem(
+                createShard(),
+                migration,
+                "CREATE TABLE note (id int PRIMARY KEY); DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLE note");
+        added.execute("ALTER PUBLICATION mirror ADD TABLE article");
+        assertRefused("SELECT count(*) FROM article", shard);
+        assertRefused("SELECT count(*) FROM item", added);
+
+        shard.execute(migration);
+        waitForRows("SELECT count(*) FROM article", "2");
+    }
+
+    @Test
+    void excludedTableIsNotTakenForARenamedOne() throws Exception {
+        mirrorItem(shard);
+        Shard added = createShard();
+        added.execute(
+                CREATE_ITEM,
+                CREATE_ITEM.replace("item", "archive"),
+                "DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLE archive");
+        cluster.execute(added.formatCreateSource() + " WITH (excluded_tables = 'item')");
+        waitForRows("SELECT count(*) FROM item, archive", "1");
+    }
+
+    @Test
+    void renamedColumnThatIsNotPublishedFails() throws Exception {
+        mirrorItem(shard);
+        Shard added = mirrorItem(
+                createShard(),
+                RENAME_COLUMN,
+                "DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLE item (id, weight)");
+        assertRefused("SELECT sum(price) FROM item", added);
+        waitForRows("SELECT sum(weight) FROM item", "6");
+    }
+
+    @Test
     void renamedTableKeepsADroppedColumnOut() throws Exception {
         mirrorItem(shard);
         cluster.execute("ALTER TABLE item DROP price; DROP SOURCE " + shard.name());
@@ -148,8 +200,8 @@ class MigratedSourceTest extends MirrorTestBase {
         source.execute(CREATE_ITEM);
         source.execute(migrations);
         cluster.execute(source.formatCreateSource());
-        String tableName =
-                source.queryRows("SELECT tablename FROM pg_publication_tables").getFirst();
+        String tableName = source.queryRows("SELECT schemaname || '.' || tablename FROM pg_publication_tables")
+                .getFirst();
         waitUntil(() -> queryMirror(source, "SELECT id FROM " + tableName));
         return source;
     }

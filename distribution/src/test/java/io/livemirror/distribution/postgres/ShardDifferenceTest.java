@@ -109,6 +109,24 @@ class ShardDifferenceTest extends TwoShardTestBase {
     }
 
     @Test
+    void pushedInsertNeedsEachColumnThatHasADefaultOnAShard() throws Exception {
+        shard.execute("""
+                CREATE DOMAIN quantity AS int DEFAULT 1;
+                CREATE TABLE item (id int PRIMARY KEY, a serial, b int DEFAULT 5, c int GENERATED ALWAYS AS IDENTITY,
+                    d quantity, e int, note text)""");
+        cluster.execute(shard.formatCreateSource() + "; CREATE SOURCE pushed");
+        assertEqualAfterLoad(shard, "TABLE item");
+        shard.execute("ALTER TABLE item ALTER e SET DEFAULT pg_backend_pid()");
+        assertEqualNow(shard, "TABLE item");
+        String change = "{'op':'insert','table':'item','row':{'id':1,'a':1,'b':1,'c':1,'d':1,'e':1}}";
+        for (String name : List.of("a", "b", "c", "d", "e")) {
+            String log = ChangeLog.formatTransaction(1, 1, change.replace(",'" + name + "':1", ""));
+            assertThat(cluster.ingest("pushed", log).requireFailure()).contains('"' + name + '"', "send its value");
+        }
+        cluster.ingest("pushed", ChangeLog.formatTransaction(1, 1, change)).requireSuccess();
+    }
+
+    @Test
     void pushedValueSurvivesABackfillOfOtherRows() throws Exception {
         shard.execute("CREATE TABLE item (id int PRIMARY KEY, amount int, cents int)");
         cluster.execute(shard.formatCreateSource() + "; CREATE SOURCE pushed");

@@ -64,6 +64,28 @@ class UnpublishedTableTest extends TwoShardTestBase {
     }
 
     @Test
+    void tableThatTheOperatorNamesWaitsForTheLookup() throws Exception {
+        second.execute(CREATE_REFUND.replace("refund", "credit"), CREATE_REFUND.replace("refund", "debit"));
+        mirrorSecondShard("");
+        cluster.execute("CREATE TABLE note (id int PRIMARY KEY); TABLE note");
+        assertThatThrownBy(() -> cluster.execute("CREATE TABLE credit (id int PRIMARY KEY); TABLE credit"))
+                .hasMessageContaining("does not publish");
+        assertThatThrownBy(() -> cluster.execute("ALTER TABLE note RENAME TO debit; TABLE debit"))
+                .hasMessageContaining("does not publish");
+    }
+
+    @Test
+    void referenceSourceWithoutACopyFailsTheTable() throws Exception {
+        mirrorSecondShard("");
+        cluster.execute("ALTER TABLE refund SET REFERENCE SOURCE " + second.name());
+        assertThatThrownBy(() -> queryShards("TABLE refund"))
+                .hasMessageContainingAll(second.name(), "SET REFERENCE SOURCE");
+        cluster.execute("ALTER TABLE refund SET REFERENCE SOURCE " + shard.name());
+        assertRowCount("refund", 1);
+        cluster.execute("ALTER TABLE refund DROP REFERENCE SOURCE");
+    }
+
+    @Test
     void refusalOutlastsARenameAndARestart() throws Exception {
         second.execute(CREATE_REFUND);
         mirrorSecondShard("");

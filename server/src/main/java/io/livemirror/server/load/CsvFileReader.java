@@ -76,6 +76,8 @@ final class CsvFileReader implements RowFileReader {
                 .builder()
                 .setDelimiter(delimiter)
                 .setIgnoreSurroundingSpaces(isPadded)
+                // COPY with a null text writes the empty string of a single column as an empty line.
+                .setIgnoreEmptyLines(!hasNullText || names.size() > 1)
                 .setNullString(Objects.requireNonNullElse(options.nullText(), ""))
                 .setQuoteMode(QuoteMode.ALL_NON_NULL)
                 .get();

@@ -321,7 +321,7 @@ final class ColumnMatcher {
             return;
         }
         // It can be a copy of an excluded column. Its name is not excluded, so a mirrored column can be renamed to it.
-        if (!excludedNames.isEmpty() && getPreviousId(column) == 0) {
+        if (!excludedNames.isEmpty() && mirrored.findColumn(getPreviousId(column)) == null) {
             columnIds.put(column.number(), 0);
             return;
         }

@@ -464,11 +464,12 @@ public final class PublicationReconciler {
                     .filter(column -> Objects.equals(previous.columnIds().get(column.number()), 0))
                     .forEach(column -> names.add(column.name()));
         }
-        predecessors.forEach(mapping -> names.addAll(
-                base.bindings().getOrigin(findCurrentTableId(mapping)).excludedColumnNames()));
-        // A column that a predecessor with exclusions lacks can be a copy of an excluded one.
         for (TableMapping mapping : predecessors) {
-            TableOrigin origin = base.bindings().getOrigin(findCurrentTableId(mapping));
+            // A table in excluded_tables fills no mirrored table.
+            TableOrigin origin = base.bindings()
+                    .getOrigin(mapping.tableId() == 0 ? findNamesakeId(mapping.source()) : findCurrentTableId(mapping));
+            names.addAll(origin.excludedColumnNames());
+            // A column that a predecessor with exclusions lacks can be a copy of an excluded one.
             if (!origin.excludedColumnNames().isEmpty()) {
                 table.columns().stream()
                         .filter(column -> !origin.sourceColumnNames().containsValue(column.name()))

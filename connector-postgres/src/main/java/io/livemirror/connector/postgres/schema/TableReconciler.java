@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.RowMask;
+import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.TableOrigin;
@@ -139,6 +140,7 @@ final class TableReconciler {
         columnProblems.putAll(new UnprovenColumns(input, mirrored, table, columnIds).findProblems(previous));
         TableBinding binding = putBinding(columnIds, columnProblems, problem);
         mirrored.updateVisibleColumns(keyColumnIds);
+        recordDefaults(columnIds);
         // The source enforces NOT NULL. Here it would reject the whole source's batches during a migration.
         for (ColumnSchema column : mirrored.editor.getColumns()) {
             if (!column.nullable() && !keyColumnIds.contains(column.id())) {
@@ -224,16 +226,45 @@ final class TableReconciler {
         return new Result(mapping.withLoaded(isLoaded), reloadCause, isLoaded ? fills : List.of());
     }
 
-    /** Returns the mirrored tables that a database can have renamed to this table before its first reading. */
+    /** The mirror lacks the source's defaults, so a pushed insert that omitted their columns would store NULL. */
+    private void recordDefaults(Map<Integer, Integer> columnIds) {
+        if (!mirrored.isAlterable() || !mirrored.catalog.features().hasLevel3()) {
+            return;
+        }
+        Set<String> names = input.publication().defaultedNamesByOid().getOrDefault(table.oid(), Set.of());
+        for (PublishedColumn column : table.columns()) {
+            ColumnSchema target = names.contains(column.name())
+                    ? mirrored.findColumn(columnIds.getOrDefault(column.number(), 0))
+                    : null;
+            if (target != null && target.defaultText() == null && !keyColumnIds.contains(target.id())) {
+                mirrored.editor.setComputedDefault(target.name());
+            }
+        }
+    }
+
+    /** Returns the mirrored tables that a database can have renamed to this table before the table's first reading. */
     private List<Integer> listPredecessorIds() {
-        if (!mirrored.oldBinding.columns().isEmpty()
-                || !input.mappings().values().stream().allMatch(TableMapping::hasDiscardedOid)) {
+        if (!mirrored.oldBinding.columns().isEmpty()) {
             return List.of();
         }
-        Set<String> publishedNames = input.publication().tables().stream()
+        Set<String> existingNames = input.publication().tables().stream()
                 .map(PublishedTable::formatName)
-                .collect(Collectors.toSet());
-        return OrphanedTables.listPredecessorIds(mirrored.catalog, mirrored.definition.schema(), publishedNames);
+                .collect(Collectors.toCollection(HashSet::new));
+        SourceOrigin source = Objects.requireNonNull(mirrored.catalog.sources().get(input.sourceId()))
+                .origin();
+        if (source != null) {
+            existingNames.addAll(source.excludedTables());
+            Objects.requireNonNullElse(source.unpublishedByName(), Map.<String, Boolean>of()).entrySet().stream()
+                    .filter(Map.Entry::getValue)
+                    .forEach(entry -> existingNames.add(entry.getKey()));
+        }
+        boolean isFirstReading = input.mappings().values().stream().allMatch(TableMapping::hasDiscardedOid);
+        // Ids increase, so a later reading considers only the tables that the source has lacked since its creation.
+        return OrphanedTables.listPredecessorIds(mirrored.catalog, mirrored.definition.schema(), existingNames).stream()
+                .filter(id -> isFirstReading
+                        || (id < input.sourceId()
+                                && mirrored.catalog.bindings().getOrigin(id).findBinding(input.sourceId()) == null))
+                .toList();
     }
 
     /** Omits the columns that an operator has dropped from {@code predecessorId}, unless a source has filled this table before. */

@@ -161,7 +161,12 @@ public final class UnprovenColumns {
                 problems.put(columnId, REUSED);
             }
         }
-        if (!problems.isEmpty() || (!newIds.isEmpty() && !missingIds.isEmpty())) {
+        boolean hasNewColumn = !newIds.isEmpty()
+                || table.unpublishedNames().stream()
+                        .anyMatch(name -> isNew(name, 0, false)
+                                && peers.stream()
+                                        .noneMatch(peer -> listNames(peer).contains(name)));
+        if (!problems.isEmpty() || (hasNewColumn && !missingIds.isEmpty())) {
             newIds.forEach(columnId -> problems.put(columnId, NEW));
             missingIds.forEach(columnId -> problems.put(columnId, MISSING));
         }

@@ -248,6 +248,10 @@ public final class MirrorReader {
                 0));
         // The bindings guard users' queries against the states that this one helps to repair.
         editor.setBindings(BindingRegistry.EMPTY);
+        SourceDefinition source = editor.getCatalog().findSource(sourceName);
+        if (source != null && source.origin() != null) {
+            editor.putSource(source.withOrigin(source.origin().withUnpublishedByName(null)));
+        }
         RelationLookup lookup = new CatalogLookup(
                 editor.getCatalog(), new SearchPath(List.of()), _ -> new RelationStatistics(0, Map.of()));
         PlanNode plan = new CachingQueryPlanner()

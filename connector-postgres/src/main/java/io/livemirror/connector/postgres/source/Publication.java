@@ -9,8 +9,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tables each with its partitions or inheritance children
  * @param partitions the partitions of those tables that the stream names
+ * @param defaultedNamesByOid by table OID, the columns to which the source gives a value if an insert omits them
  */
-public record Publication(List<PublishedTable> tables, List<PublishedTable> partitions, CatalogVersion version) {
+public record Publication(
+        List<PublishedTable> tables,
+        List<PublishedTable> partitions,
+        Map<Integer, Set<String>> defaultedNamesByOid,
+        CatalogVersion version) {
     /**
      * The view pg_publication_tables and pg_partition_tree lock each table, so they would wait for a long ALTER TABLE, and
      * could deadlock with a migration. These queries read only catalog rows, and take no lock on a user's table.
@@ -115,7 +122,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                                JOIN pg_roles r ON r.oid = coalesce(c.proowner, y.typowner)
                                WHERE d.classid = 'pg_attrdef'::regclass AND d.objid = f.oid
                                  AND NOT r.rolsuper AND r.rolname <> current_user)) END AS expression_oid,
-                       a.atttypid AS base_oid, a.atttypmod AS base_modifier, a.attcollation
+                       a.atttypid AS base_oid, a.atttypmod AS base_modifier, a.attcollation, a.atthasdef OR a.attidentity <> '' AS has_default
                 FROM publication p CROSS JOIN published LEFT JOIN listed l ON l.oid = published.oid
                 JOIN pg_attribute a ON a.attrelid = published.oid AND a.attnum > 0 AND NOT a.attisdropped
                 LEFT JOIN (SELECT root_oid, attname, min(array_to_string(attmissingval, '')) AS missing_value
@@ -123,10 +130,10 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                            GROUP BY 1, 2) m ON m.root_oid = a.attrelid AND m.attname = a.attname
                 UNION ALL
                 SELECT attrelid, attnum, attname, atttypid, atttypmod, row_version, missing_value, is_streamed, expression_oid, y.typbasetype, y.typtypmod,
-                       attcollation
+                       attcollation, has_default OR y.typdefaultbin IS NOT NULL
                 FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype = 'd')
             SELECT attrelid::int4, attnum, attname, atttypid::int4, atttypmod, row_version, missing_value, is_streamed, expression_oid, base_oid::int4,
-                   base_modifier, attcollation::int4,
+                   base_modifier, attcollation::int4, has_default,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
                         WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels,
                    CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace OR y.typname ~ '^_?reg' THEN ARRAY(
@@ -182,6 +189,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
         Map<Integer, List<PublishedColumn>> columnsByOid = new HashMap<>();
         Map<Integer, Map<String, String>> versionsByOid = new HashMap<>();
         Map<Integer, List<String>> unpublishedByOid = new HashMap<>();
+        Map<Integer, Set<String>> defaultedNamesByOid = new HashMap<>();
         connection.queryRows(
                 COLUMNS_QUERY,
                 row -> {
@@ -197,6 +205,11 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                     } else if (!row.getBoolean("is_streamed")) {
                         return unpublishedByOid
                                 .computeIfAbsent(oid, _ -> new ArrayList<>())
+                                .add(row.getString("attname"));
+                    }
+                    if (row.getBoolean("has_default")) {
+                        defaultedNamesByOid
+                                .computeIfAbsent(oid, _ -> new HashSet<>())
                                 .add(row.getString("attname"));
                     }
                     addVersions(row, versions);
@@ -225,7 +238,8 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
                 oids,
                 name);
         HierarchyReader hierarchies = new HierarchyReader(connection, oids, name, relations);
-        return new Publication(roots.stream().map(hierarchies::addMembers).toList(), partitions, version);
+        return new Publication(
+                roots.stream().map(hierarchies::addMembers).toList(), partitions, defaultedNamesByOid, version);
     }
 
     /** Reads the tables only if the source's catalog has changed since {@code previous}. */
@@ -243,7 +257,7 @@ public record Publication(List<PublishedTable> tables, List<PublishedTable> part
             version = current.version;
         }
         // The same lists compare in constant time.
-        return new Publication(previous.tables, previous.partitions, version);
+        return new Publication(previous.tables, previous.partitions, previous.defaultedNamesByOid, version);
     }
 
     public boolean hasSameTables(Publication other) {

@@ -215,7 +215,7 @@ class ColumnLineageTest {
                     maxColumnNumber);
             PublicationReconciler.Input input = new PublicationReconciler.Input(
                     sourceId,
-                    new Publication(List.of(table), List.of(), null),
+                    new Publication(List.of(table), List.of(), Map.of(), null),
                     new MemberSizes(Set.of(), Set.of(), 0, 0, Map.of()),
                     mappings,
                     null,

@@ -296,6 +296,7 @@ class LabelLineageTest {
                                             index == 1 && otherDefinition != null ? otherDefinition : definition))
                                     .toList(),
                             List.of(),
+                            Map.of(),
                             null),
                     new MemberSizes(Set.of(), Set.of(), 0, 0, Map.of()),
                     mappings,

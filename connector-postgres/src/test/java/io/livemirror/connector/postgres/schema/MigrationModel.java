@@ -211,7 +211,7 @@ final class MigrationModel {
             tables.forEach((name, table) -> published.add(table.describeTable(name)));
             PublicationReconciler.Input input = new PublicationReconciler.Input(
                     sourceId,
-                    new Publication(published, List.of(), null),
+                    new Publication(published, List.of(), Map.of(), null),
                     new MemberSizes(Set.of(), Set.of(), 0, 0, Map.of()),
                     mappings,
                     null,
