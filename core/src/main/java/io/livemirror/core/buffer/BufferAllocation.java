@@ -6,10 +6,14 @@ import java.lang.foreign.MemorySegment;
 public final class BufferAllocation implements AutoCloseable {
     private final PoolSegment segment;
     private final MemorySegment memory;
+    private final boolean isIndex;
+    private final int loadScore;
 
-    BufferAllocation(PoolSegment segment, MemorySegment memory) {
+    BufferAllocation(PoolSegment segment, MemorySegment memory, boolean isIndex, int loadScore) {
         this.segment = segment;
         this.memory = memory;
+        this.isIndex = isIndex;
+        this.loadScore = loadScore;
     }
 
     public MemorySegment getMemory() {
@@ -19,20 +23,25 @@ public final class BufferAllocation implements AutoCloseable {
     /** Makes {@code buffer}, an aligned slice of the memory, that of a slot, unless another thread has loaded it. */
     public void publishBuffer(BufferTable table, int index, MemorySegment buffer) {
         if (table.tryPublish(index, buffer.address(), 0)) {
-            segment.addEntry(table, index, buffer);
+            addEntry(table, index, buffer);
         }
     }
 
     /** Like {@link #publishBuffer}, and pins whichever buffer the slot then has. Returns its address. */
     public long publishAndPin(BufferTable table, int index, MemorySegment buffer) {
         while (!table.tryPublish(index, buffer.address(), 1)) {
-            long address = table.tryPin(index, true);
+            long address = table.tryPin(index);
             if (address != 0) {
                 return address;
             }
         }
-        segment.addEntry(table, index, buffer);
+        addEntry(table, index, buffer);
         return buffer.address();
+    }
+
+    private void addEntry(BufferTable table, int index, MemorySegment buffer) {
+        table.addScore(index, loadScore);
+        segment.addEntry(table, index, buffer, isIndex);
     }
 
     @Override

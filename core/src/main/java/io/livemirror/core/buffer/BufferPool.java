@@ -1,5 +1,7 @@
 package io.livemirror.core.buffer;
 
+import static io.livemirror.core.buffer.AccessScores.HALF_LIFE_TICKS;
+
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.IoClass;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -16,14 +19,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory that holds the verified parts of a node's files. Reads fill one segment after another. A full pool gets the
- * next segment by sweeping the oldest one, which evicts the buffers that nothing has used since its last sweep. Memory is
- * reused in place, because giving each file stable addresses costs seven times as much; see journal/decisions/buffer-pool.md.
- * Thread-safe.
+ * The memory that holds the verified parts of a node's files. Reads fill one segment after another. Memory is reused in
+ * place, because giving each file stable addresses costs seven times as much; see journal/decisions/buffer-pool.md. Thread-safe.
+ *
+ * <p>Every buffer has a {@linkplain AccessScores score}, also while it is absent. A full pool gets the next segment by sweeping
+ * the one with the lowest scores in a sample. A query's block becomes resident only if its score is clearly above those, and
+ * otherwise passes through the transient segments. So a loop that exceeds the pool keeps one part resident and reads only the
+ * rest; see journal/decisions/buffer-replacement.md.
  */
 public final class BufferPool {
-    /** The index takes up to this share from the other regions, and they take nothing from it below that. */
-    private static final double INDEX_SHARE = 0.75;
+    /** A read of a larger block costs more than reading single values of it. */
+    public static final int SMALL_BUFFER_BYTES = 40 << 10;
+
+    /** Is added to the scores of index pages while they take less than {@link #PROTECTED_INDEX_SHARE}. */
+    static final int PROTECTED_INDEX_TICKS = 1 << 24;
+
+    private static final double PROTECTED_INDEX_SHARE = 1.0 / 3;
 
     /** Beyond this share, the index takes only the pages that lookups need. */
     private static final double PRELOAD_SHARE = 0.5;
@@ -39,31 +50,64 @@ public final class BufferPool {
 
     private static final int MIN_STRIPED_SEGMENT_BYTES = 512 << 10;
     private static final int TARGET_SEGMENT_COUNT = 256;
-    private static final int SAMPLE_COUNT = 8;
-    /** After this many sweeps that free too little, a sweep also evicts referenced buffers. */
-    private static final int SECOND_CHANCE_SWEEP_COUNT = 6;
+    private static final int SAMPLED_SEGMENT_COUNT = 16;
 
-    /** After a sweep that frees too little, the largest buffers go first, down to this size: they save the fewest reads per byte. */
-    public static final int SMALL_BUFFER_BYTES = 40 << 10;
+    /** A block displaces those with a 1.4th of its accesses. With a smaller margin, the blocks of one loop displace each other. */
+    private static final int ADMISSION_MARGIN_TICKS = HALF_LIFE_TICKS / 2;
+    /** A block without a recorded access displaces those that have been unused for five minutes. */
+    private static final int UNKNOWN_AGE_TICKS = 30 * HALF_LIFE_TICKS;
+    /** A sweep that copies more than it frees is chosen only for buffers with a quarter of the accesses. */
+    private static final int COMPACTION_PENALTY_TICKS = 2 * HALF_LIFE_TICKS;
+    /** The admission score is sampled again in each tick, and after it has refused the bytes of this many segments. */
+    private static final int MAX_REFUSED_SEGMENT_COUNT = 4;
+
+    /** After this many sweeps that free too little, a sweep evicts all unpinned buffers. */
+    private static final int SELECTIVE_SWEEP_COUNT = 4;
 
     private static final int MAX_SWEEP_COUNT = 32;
     /** After this many attempts, the index exceeds the capacity, which the caller's own pinned block may be filling. */
     private static final int MAX_INDEX_ATTEMPT_COUNT = 20;
 
+    private static final int MAX_SCORE = Integer.MAX_VALUE;
     private static final long ALLOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final long segmentBytes;
     private final LongSupplier capacitySupplier;
+    private final LongSupplier nanoClock;
+    private final long originNanos;
     private final SegmentQueues queues;
     private final Map<Region, RegionState> states = new EnumMap<>(Region.class);
     private final LongAdder loadedBytes = new LongAdder();
+    private final AtomicLong refusedBytes = new AtomicLong();
+    private volatile int currentTick;
+    /** The score that a block must exceed to become resident in a full pool, as of {@link #admissionTick}. */
+    private volatile int admissionScore;
+
+    private volatile int admissionTick;
 
     public enum Region {
         /** The pages of index runs and row id maps. */
         INDEX,
         COLUMNS,
-        /** Blocks that are probably read once: by a rewrite, or by a scan that does not fit the pool. */
+        /** The blocks of rewrites, and those that have not been admitted. They are evicted in the order of their reads. */
         TRANSIENT
+    }
+
+    /** The kinds of access to a buffer, with the base-2 logarithm of their weights. */
+    public enum Access {
+        /** Keeps a block that has been read ahead until its first use. */
+        LOAD(-3),
+        BLOCK(0),
+        /** A miss delays replay, and takes a request for only one page. */
+        INDEX_PAGE(2),
+        /** Stands for replay's later reads through the block's address, which are not recorded. */
+        BLOCK_ADDRESS(5);
+
+        private final int weightTicks;
+
+        Access(int weightShift) {
+            weightTicks = weightShift * HALF_LIFE_TICKS;
+        }
     }
 
     private static final class RegionState {
@@ -71,7 +115,7 @@ public final class BufferPool {
         final Appender replayAppender = new Appender();
 
         final List<Appender> otherAppenders;
-        volatile boolean isEvicting;
+        volatile int evictionTick;
 
         RegionState(int otherAppenderCount) {
             otherAppenders =
@@ -95,9 +139,18 @@ public final class BufferPool {
         PoolSegment segment;
     }
 
+    /** A claimed segment, in which evicting the buffers up to {@code score} frees enough. */
+    private record Victim(PoolSegment segment, int score) {}
+
     /** The capacity may change, up to {@code maxBytes}. After it falls, the owner calls {@link #releaseExcess}. */
     public BufferPool(long maxBytes, LongSupplier capacitySupplier) {
+        this(maxBytes, capacitySupplier, System::nanoTime);
+    }
+
+    public BufferPool(long maxBytes, LongSupplier capacitySupplier, LongSupplier nanoClock) {
         this.capacitySupplier = capacitySupplier;
+        this.nanoClock = nanoClock;
+        originNanos = nanoClock.getAsLong() - 2 * UNKNOWN_AGE_TICKS * AccessScores.TICK_NANOS;
         segmentBytes = Math.clamp(
                 Long.highestOneBit(maxBytes / TARGET_SEGMENT_COUNT), MIN_SEGMENT_BYTES, NativeMemory.HUGE_PAGE_BYTES);
         queues = new SegmentQueues(segmentBytes, Math.max(maxBytes, MIN_SEGMENT_COUNT * segmentBytes));
@@ -105,6 +158,20 @@ public final class BufferPool {
             boolean isStriped = region != Region.INDEX && segmentBytes >= MIN_STRIPED_SEGMENT_BYTES;
             states.put(region, new RegionState(isStriped ? COLUMN_APPENDER_COUNT : 1));
         }
+        updateTime();
+    }
+
+    /** Reads the clock, which is too slow to read for each access. */
+    public void updateTime() {
+        int tick = (int) ((nanoClock.getAsLong() - originNanos) / AccessScores.TICK_NANOS);
+        if (tick > currentTick) {
+            currentTick = tick;
+        }
+    }
+
+    /** Adds an access to the score of a buffer, which may be absent. Returns its previous score. */
+    public int recordAccess(BufferTable table, int index, Access access) {
+        return table.addScore(index, currentTick + access.weightTicks);
     }
 
     public long getCapacityBytes() {
@@ -134,9 +201,9 @@ public final class BufferPool {
         return segmentBytes / 2;
     }
 
-    /** Returns whether a region has lost buffers of open files since it last found unused memory. */
+    /** Returns whether a region has lacked memory for the buffers of open files in the last 10 s. */
     public boolean isEvicting(Region region) {
-        return getState(region).isEvicting;
+        return currentTick - getState(region).evictionTick < HALF_LIFE_TICKS;
     }
 
     public boolean mayPreloadIndex() {
@@ -147,152 +214,228 @@ public final class BufferPool {
         return Objects.requireNonNull(states.get(region));
     }
 
+    /** Allocates blocks in {@link Region#COLUMNS} if {@code previousScore}, from {@link #recordAccess}, admits them, and otherwise as transient. */
+    public BufferAllocation allocateBlocks(int previousScore, long byteCount) {
+        updateTime();
+        int score = previousScore == AccessScores.UNKNOWN ? currentTick - UNKNOWN_AGE_TICKS : previousScore;
+        if (!isFull(Math.max(byteCount, segmentBytes)) || isAdmitted(score, byteCount)) {
+            if (byteCount > getMaxPooledBytes()) {
+                return allocateBytes(Region.COLUMNS, byteCount);
+            }
+            BufferAllocation allocation = tryAppend(Region.COLUMNS, byteCount, score, false);
+            if (allocation != null) {
+                return allocation;
+            }
+        }
+        markEvicting(Region.COLUMNS);
+        return allocateBytes(Region.TRANSIENT, byteCount);
+    }
+
+    private boolean isAdmitted(int score, long byteCount) {
+        if (score <= admissionScore
+                && (admissionTick != currentTick
+                        || refusedBytes.addAndGet(byteCount) > MAX_REFUSED_SEGMENT_COUNT * segmentBytes)) {
+            admissionTick = currentTick;
+            refusedBytes.set(0);
+            Victim victim = claimVictim(byteCount);
+            if (victim != null) {
+                admissionScore = victim.score + ADMISSION_MARGIN_TICKS;
+                victim.segment.removeUser();
+            }
+        }
+        return score > admissionScore;
+    }
+
     /** While all buffers are pinned, queries take the pool above its capacity by at most one allocation. */
     public BufferAllocation allocateBytes(Region region, long byteCount) {
-        loadedBytes.add(byteCount);
-        BufferAllocation allocation = byteCount <= getMaxPooledBytes() ? tryAppend(region, byteCount, false) : null;
+        updateTime();
+        BufferAllocation allocation =
+                byteCount <= getMaxPooledBytes() ? tryAppend(region, byteCount, MAX_SCORE, false) : null;
         for (int attemptCount = 1; allocation == null && region == Region.INDEX; attemptCount++) {
             // Pages are read without a pin, so their memory must never be freed.
             LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(100));
-            allocation = tryAppend(region, byteCount, attemptCount >= MAX_INDEX_ATTEMPT_COUNT);
+            allocation = tryAppend(region, byteCount, MAX_SCORE, attemptCount >= MAX_INDEX_ATTEMPT_COUNT);
         }
         return allocation != null ? allocation : allocateDedicated(region, byteCount);
     }
 
-    private @Nullable BufferAllocation tryAppend(Region region, long byteCount, boolean mayExceedCapacity) {
+    private @Nullable BufferAllocation tryAppend(Region region, long byteCount, int score, boolean mayExceedCapacity) {
+        long alignedBytes = PoolSegment.alignSize(Math.max(1, byteCount));
         Appender appender = getState(region).chooseAppender();
         synchronized (appender) {
-            if (appender.segment != null && appender.segment.getFreeBytes() < PoolSegment.alignSize(byteCount)) {
+            if (appender.segment != null && appender.segment.getFreeBytes() < alignedBytes) {
                 appender.segment.removeUser();
                 appender.segment = null;
             }
             if (appender.segment == null) {
-                appender.segment = claimSegment(region, PoolSegment.alignSize(byteCount));
+                appender.segment = region == Region.TRANSIENT
+                        ? claimTransientSegment(alignedBytes)
+                        : claimResidentSegment(region, alignedBytes, score);
             }
             if (appender.segment == null && mayExceedCapacity) {
                 appender.segment = queues.tryAddExcessSegment(region);
             }
-            return appender.segment == null ? null : appender.segment.allocateBytes(byteCount);
+            return appender.segment == null ? null : createAllocation(appender.segment, region, byteCount);
         }
     }
 
-    private @Nullable PoolSegment claimSegment(Region region, long byteCount) {
-        boolean mayGrow = !needsEviction(region, segmentBytes);
-        PoolSegment segment = claimSparseSegment(region, Math.max(byteCount, segmentBytes / (mayGrow ? 2 : 4)));
-        if (segment == null && mayGrow) {
-            segment = queues.tryAddSegment(region, getCapacityBytes());
-        }
-        if (segment != null) {
-            getState(region).isEvicting = false;
-            return segment;
-        }
+    private BufferAllocation createAllocation(PoolSegment segment, Region region, long byteCount) {
+        loadedBytes.add(byteCount);
+        Access access = region == Region.INDEX ? Access.INDEX_PAGE : Access.LOAD;
+        return new BufferAllocation(
+                segment, segment.allocateBytes(byteCount), region == Region.INDEX, currentTick + access.weightTicks);
+    }
+
+    /** Returns null if the buffers that would be evicted are pinned, or their scores are too high for {@code score}. */
+    private @Nullable PoolSegment claimResidentSegment(Region region, long byteCount, int score) {
         for (int sweepCount = 0; sweepCount < MAX_SWEEP_COUNT; sweepCount++) {
-            segment = sweepOldest(
-                    region,
-                    sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : segmentBytes / 2,
-                    sweepCount == 0
-                            ? Long.MAX_VALUE
-                            : Math.max(SMALL_BUFFER_BYTES, (6L * SMALL_BUFFER_BYTES) >> sweepCount),
-                    sweepCount >= MAX_SWEEP_COUNT / 2);
+            // Reusing a segment that is half unused, instead of growing, leaves memory to the page cache.
+            Victim victim = claimVictim(byteCount);
+            PoolSegment segment = victim != null && victim.score == AccessScores.UNUSED && sweepCount == 0
+                    ? null
+                    : queues.tryAddSegment(region, getCapacityBytes());
+            if (victim != null && segment == null && sweepCount < SELECTIVE_SWEEP_COUNT) {
+                admissionScore = victim.score + ADMISSION_MARGIN_TICKS;
+                if (score <= victim.score + ADMISSION_MARGIN_TICKS) {
+                    victim.segment.removeUser();
+                    return null;
+                }
+                segment = sweepVictim(victim, victim.score + ADMISSION_MARGIN_TICKS / 2);
+            } else if (victim != null) {
+                victim.segment.removeUser();
+            }
+            if (segment == null && score == MAX_SCORE) {
+                segment = evictSegment(sweepCount >= MAX_SWEEP_COUNT / 2);
+            }
             if (segment == null) {
                 return null;
             }
-            if (segment.dedicatedAddress == 0
-                    && (segment.isEmpty()
-                            || (segment.region == region
-                                    && segment.getFreeBytes() >= Math.max(byteCount, segmentBytes / 4)))) {
-                return queues.moveToEnd(segment, region);
+            if (hasRoom(segment, byteCount)) {
+                return queues.assignRegion(segment, region);
             }
             releaseIfEmpty(segment);
-            segment = needsEviction(region, segmentBytes) ? null : queues.tryAddSegment(region, getCapacityBytes());
-            if (segment != null) {
-                return segment;
-            }
         }
         return null;
     }
 
-    /** Looks for a segment in which the buffers of closed files have left {@code minFreeBytes}, and compacts it. */
-    private @Nullable PoolSegment claimSparseSegment(Region region, long minFreeBytes) {
-        int maxSampleCount = region != Region.COLUMNS && isEvicting(region) ? 1 : SAMPLE_COUNT;
-        for (int sampleCount = 0; sampleCount < maxSampleCount; sampleCount++) {
-            PoolSegment segment = queues.claimNextSample();
-            if (segment != null) {
-                boolean isInRegion = segment.region == region;
-                if ((isInRegion || !exceedsShare(region, segmentBytes) || region == Region.INDEX)
-                        && segment.countLiveBytes() <= (isInRegion ? segmentBytes - minFreeBytes : 0)) {
-                    segment.sweepBuffers(Long.MAX_VALUE, Long.MAX_VALUE, true);
-                    if (isInRegion ? segment.getFreeBytes() >= minFreeBytes : segment.isEmpty()) {
-                        return queues.moveToEnd(segment, region);
-                    }
+    private @Nullable PoolSegment claimTransientSegment(long byteCount) {
+        for (int sweepCount = 0; sweepCount < MAX_SWEEP_COUNT; sweepCount++) {
+            boolean isAtShare = exceedsTransientShare(segmentBytes);
+            PoolSegment segment = isAtShare ? null : queues.tryAddSegment(Region.TRANSIENT, getCapacityBytes());
+            if (segment == null) {
+                segment = evictSegment(isAtShare || sweepCount >= MAX_SWEEP_COUNT / 2);
+            }
+            if (segment == null) {
+                return null;
+            }
+            if (hasRoom(segment, byteCount)) {
+                return queues.assignRegion(segment, Region.TRANSIENT);
+            }
+            releaseIfEmpty(segment);
+        }
+        return null;
+    }
+
+    private static boolean hasRoom(PoolSegment segment, long byteCount) {
+        return segment.dedicatedAddress == 0 && segment.getFreeBytes() >= byteCount;
+    }
+
+    /** Claims the sampled resident segment in which {@code byteCount} bytes, and at least an eighth, have the lowest scores. */
+    private @Nullable Victim claimVictim(long byteCount) {
+        int sampleCount = PoolSegment.SAMPLE_COUNT;
+        int quantileIndex = Math.clamp(
+                Math.ceilDiv(byteCount * sampleCount, segmentBytes), sampleCount / 8 - 1, sampleCount * 7 / 8);
+        boolean protectsIndex = protectsIndex();
+        int[] scores = new int[sampleCount];
+        PoolSegment best = null;
+        int bestScore = MAX_SCORE;
+        for (PoolSegment segment : queues.sampleResidentSegments(SAMPLED_SEGMENT_COUNT)) {
+            if (bestScore > AccessScores.UNUSED && segment.tryClaim()) {
+                segment.sampleScores(protectsIndex, scores);
+                int score = Math.min(
+                        scores[Math.max(quantileIndex, sampleCount / 2)],
+                        scores[quantileIndex] + COMPACTION_PENALTY_TICKS);
+                PoolSegment rejected = segment;
+                if (score < bestScore) {
+                    rejected = best;
+                    best = segment;
+                    bestScore = score;
                 }
-                segment.removeUser();
-            }
-        }
-        return null;
-    }
-
-    /**
-     * Claims and sweeps the oldest segment that {@code region} may take memory from. Only its own keeps referenced
-     * buffers. With {@code prefersOwn}, it is taken first, because those of the other regions have proved to be pinned.
-     */
-    private @Nullable PoolSegment sweepOldest(
-            Region region, long maxKeptBytes, long maxBufferBytes, boolean prefersOwn) {
-        Region first = prefersOwn || exceedsShare(region, segmentBytes)
-                ? region
-                : exceedsShare(Region.INDEX, -segmentBytes)
-                        ? Region.INDEX
-                        : exceedsShare(Region.TRANSIENT, 0) ? Region.TRANSIENT : Region.COLUMNS;
-        for (Region victim : List.of(first, Region.COLUMNS, Region.TRANSIENT, region)) {
-            PoolSegment segment = queues.claimOldest(victim);
-            if (segment != null) {
-                getState(victim).isEvicting = segment.hasLiveBuffer();
-                long keptBytes = victim == region && victim != Region.TRANSIENT ? maxKeptBytes : 0;
-                if (victim == Region.INDEX
-                        && keptBytes == Long.MAX_VALUE
-                        && segment.countReferencedBytes() > segment.byteSize / 2) {
-                    // A sweep would copy more than it frees.
-                    segment.clearReferences();
-                } else {
-                    segment.sweepBuffers(keptBytes, maxBufferBytes, false);
+                if (rejected != null) {
+                    rejected.removeUser();
                 }
-                return segment;
             }
         }
-        return null;
+        return best == null ? null : new Victim(best, bestScore);
     }
 
-    private boolean exceedsShare(Region region, long addedBytes) {
-        long byteCount = queues.getRegionBytes(region) + addedBytes;
-        return switch (region) {
-            case INDEX -> byteCount > INDEX_SHARE * getCapacityBytes();
-            case TRANSIENT -> byteCount > MAX_TRANSIENT_BYTES || byteCount > TRANSIENT_SHARE * getCapacityBytes();
-            case COLUMNS -> false;
-        };
+    private boolean protectsIndex() {
+        return getUsedBytes(Region.INDEX) < PROTECTED_INDEX_SHARE * getCapacityBytes();
     }
 
-    private boolean needsEviction(Region region, long addedBytes) {
-        return getUsedBytes() + addedBytes > getCapacityBytes()
-                || (region == Region.TRANSIENT && exceedsShare(region, Math.min(addedBytes, segmentBytes)));
+    private PoolSegment sweepVictim(Victim victim, int maxScore) {
+        if (victim.score >= AccessScores.UNKNOWN) {
+            markEvicting(Region.COLUMNS);
+        }
+        if (victim.segment.sweepBuffers(maxScore, protectsIndex())) {
+            markEvicting(Region.INDEX);
+        }
+        return victim.segment;
+    }
+
+    private void markEvicting(Region region) {
+        getState(region).evictionTick = currentTick;
+    }
+
+    /** Claims the oldest transient segment or a resident one with low scores, and evicts all its unpinned buffers. */
+    private @Nullable PoolSegment evictSegment(boolean prefersTransient) {
+        PoolSegment segment = prefersTransient ? evictTransientSegment() : null;
+        if (segment != null) {
+            return segment;
+        }
+        Victim victim = claimVictim(segmentBytes);
+        return victim != null ? sweepVictim(victim, MAX_SCORE) : evictTransientSegment();
+    }
+
+    private @Nullable PoolSegment evictTransientSegment() {
+        PoolSegment segment = queues.claimOldestTransient();
+        if (segment != null) {
+            segment.sweepBuffers(MAX_SCORE, false);
+        }
+        return segment;
+    }
+
+    private boolean exceedsTransientShare(long addedBytes) {
+        return getUsedBytes(Region.TRANSIENT) + addedBytes
+                > Math.min(MAX_TRANSIENT_BYTES, (long) (TRANSIENT_SHARE * getCapacityBytes()));
+    }
+
+    private boolean isFull(long addedBytes) {
+        return getUsedBytes() + addedBytes > getCapacityBytes();
     }
 
     /** A query waits while the pool is above its capacity. Replay and maintenance have few threads, and never wait. */
     private BufferAllocation allocateDedicated(Region region, long byteCount) {
         boolean isQuery = IoClass.getCurrent() == IoClass.FRESH_QUERY || IoClass.getCurrent() == IoClass.SCAN;
         long startNanos = System.nanoTime();
+        long maxSweepCount = MAX_SWEEP_COUNT + byteCount / getMaxPooledBytes();
+        for (int sweepCount = 0;
+                region == Region.TRANSIENT && sweepCount < maxSweepCount && exceedsTransientShare(0);
+                sweepCount++) {
+            releaseIfEmpty(evictTransientSegment());
+        }
         while (true) {
-            long maxSweepCount = MAX_SWEEP_COUNT + byteCount / getMaxPooledBytes();
             int sweepCount = 0;
-            for (; sweepCount < maxSweepCount && needsEviction(region, byteCount); sweepCount++) {
-                releaseIfEmpty(sweepOldest(
-                        region, sweepCount < SECOND_CHANCE_SWEEP_COUNT ? Long.MAX_VALUE : 0, Long.MAX_VALUE, false));
+            for (; sweepCount < maxSweepCount && isFull(byteCount); sweepCount++) {
+                releaseIfEmpty(evictSegment(sweepCount >= maxSweepCount / 2
+                        || exceedsTransientShare(region == Region.TRANSIENT ? byteCount : 0)));
             }
             boolean hasMadeRoom = sweepCount < maxSweepCount;
             long maxUsedBytes =
                     hasMadeRoom ? getCapacityBytes() - byteCount : isQuery ? getCapacityBytes() : Long.MAX_VALUE;
             PoolSegment segment = queues.tryAddDedicatedSegment(region, byteCount, maxUsedBytes);
             if (segment != null) {
-                BufferAllocation allocation = segment.allocateBytes(byteCount);
+                BufferAllocation allocation = createAllocation(segment, region, byteCount);
                 segment.removeUser();
                 return allocation;
             }
@@ -323,12 +466,12 @@ public final class BufferPool {
 
     /** Tries to return one segment to the system, if the pool is above its capacity. Returns whether it has. */
     public boolean releaseExcess() {
-        return getUsedBytes() > getCapacityBytes() && releaseIfEmpty(sweepOldest(Region.COLUMNS, 0, 0, false));
+        return isFull(0) && releaseIfEmpty(evictSegment(exceedsTransientShare(0)));
     }
 
     /** Evicts every buffer that is not in use. */
     public void evictAllBuffers() {
-        states.forEach((region, state) -> {
+        for (RegionState state : states.values()) {
             for (Appender appender : state.listAppenders()) {
                 synchronized (appender) {
                     if (appender.segment != null) {
@@ -337,13 +480,12 @@ public final class BufferPool {
                     appender.segment = null;
                 }
             }
-            for (int remainingCount = queues.countSegments(region); remainingCount > 0; remainingCount--) {
-                PoolSegment segment = queues.claimOldest(region);
-                if (segment != null) {
-                    segment.sweepBuffers(0, 0, false);
-                }
+        }
+        for (PoolSegment segment : queues.listSegments()) {
+            if (segment.tryClaim()) {
+                segment.sweepBuffers(MAX_SCORE, false);
                 releaseIfEmpty(segment);
             }
-        });
+        }
     }
 }

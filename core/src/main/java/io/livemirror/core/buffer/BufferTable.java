@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * <p>A slot is one word, so that finding, pinning and evicting its buffer are each one atomic operation:
  *
  * <pre>
- * address / 64, or 0 if absent: 42 bits | version: 9 bits | referenced: 1 bit | pin count: 12 bits
+ * address / 64, or 0 if absent: 42 bits | version: 10 bits | pin count: 12 bits
  * </pre>
  *
  * A pinned buffer is neither moved nor evicted. A reader of a few bytes needs no pin: it reads them, and then checks that
@@ -22,16 +22,19 @@ public class BufferTable {
 
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final long PIN_MASK = (1 << 12) - 1;
-    private static final long REFERENCED = 1 << 12;
-    private static final int VERSION_SHIFT = 13;
+    private static final int VERSION_SHIFT = 12;
     private static final int ADDRESS_SHIFT = 22;
     private static final long VERSION_MASK = (1L << ADDRESS_SHIFT) - (1L << VERSION_SHIFT);
 
     private final long[] slots;
+    /** The {@linkplain AccessScores score} of each buffer. Concurrent updates can lose an access. */
+    private final int[] scores;
+
     private volatile boolean isClosed;
 
     public BufferTable(int slotCount) {
         slots = new long[slotCount];
+        scores = new int[slotCount];
     }
 
     /** Returns the argument of {@link #getAddress} and {@link #isUnchanged}. */
@@ -41,7 +44,7 @@ public class BufferTable {
 
     /** Returns a meaningless value that depends on a slot, so that a batch can load it early. */
     public long touchSlot(int index) {
-        return slots[index];
+        return slots[index] + scores[index];
     }
 
     /** Returns the address in a slot, or 0 if its buffer is absent. */
@@ -59,17 +62,8 @@ public class BufferTable {
         return (readSlot(index) ^ slot) >>> VERSION_SHIFT == 0;
     }
 
-    /** Records a use of a buffer, which protects it from the next sweep. Returns its slot. */
-    public long markReferenced(int index) {
-        long slot = readSlot(index);
-        if ((slot & REFERENCED) == 0 && getAddress(slot) != 0) {
-            SLOTS.compareAndSet(slots, index, slot, slot | REFERENCED);
-        }
-        return slot;
-    }
-
     /** Pins a buffer and returns its address, or returns 0 if it is absent. */
-    public long tryPin(int index, boolean marksReferenced) {
+    public long tryPin(int index) {
         while (true) {
             long slot = readSlot(index);
             if (getAddress(slot) == 0) {
@@ -77,7 +71,7 @@ public class BufferTable {
             }
             if ((slot & PIN_MASK) == PIN_MASK) {
                 LockSupport.parkNanos(1);
-            } else if (SLOTS.compareAndSet(slots, index, slot, (slot + 1) | (marksReferenced ? REFERENCED : 0))) {
+            } else if (SLOTS.compareAndSet(slots, index, slot, slot + 1)) {
                 return getAddress(slot);
             }
         }
@@ -96,12 +90,15 @@ public class BufferTable {
         return isClosed;
     }
 
-    boolean isReferenced(int index) {
-        return (readSlot(index) & REFERENCED) != 0;
+    int getScore(int index) {
+        return scores[index];
     }
 
-    void clearReference(int index) {
-        SLOTS.getAndBitwiseAnd(slots, index, ~REFERENCED);
+    /** Returns the previous score. */
+    int addScore(int index, int addedScore) {
+        int previousScore = scores[index];
+        scores[index] = AccessScores.addScores(previousScore, addedScore);
+        return previousScore;
     }
 
     /** Returns false if another thread has loaded the buffer. */

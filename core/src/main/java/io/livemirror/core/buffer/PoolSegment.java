@@ -3,9 +3,11 @@ package io.livemirror.core.buffer;
 import io.livemirror.core.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,33 +18,68 @@ final class PoolSegment {
     /** Bounds the heap that the entries take to a few percent of the pool. */
     static final int MIN_BYTES_PER_ENTRY = 1024;
 
+    static final int SAMPLE_COUNT = 32;
+
     final long address;
     final long byteSize;
     /** The address to free, if the segment was allocated for one large read, or else 0. */
     final long dedicatedAddress;
-    /** The pool's lock guards it. It is null while the segment has no memory. */
+    /** The region that last filled the segment, or null while it has no memory. {@link SegmentQueues} guards it. */
     BufferPool.@Nullable Region region;
+    /** Its index among the resident segments of {@link SegmentQueues}. */
+    int residentIndex;
 
     /** The holder of a claim, and the reads into the segment that are in progress. */
     private final AtomicInteger userCount = new AtomicInteger(1);
+    /** Counts the index pages of all segments. */
+    private final AtomicLong indexBytes;
 
-    private List<Entry> entries = new ArrayList<>();
+    private final List<Entry> entries = new ArrayList<>();
+    /** The entries at equal intervals of bytes, with null for free memory. The array is null after a change. */
+    private @Nullable Entry @Nullable [] samples;
+
     private long usedBytes;
 
-    private record Entry(BufferTable table, int index, int offset, int byteCount) {}
+    private static final class Entry {
+        final BufferTable table;
+        final int index;
+        final int byteCount;
+        final boolean isIndexPage;
+        int offset;
+
+        Entry(BufferTable table, int index, int offset, int byteCount, boolean isIndexPage) {
+            this.table = table;
+            this.index = index;
+            this.offset = offset;
+            this.byteCount = byteCount;
+            this.isIndexPage = isIndexPage;
+        }
+
+        int getScore(boolean protectsIndex) {
+            if (table.isClosed()) {
+                return AccessScores.UNUSED;
+            }
+            return table.getScore(index) + (isIndexPage && protectsIndex ? BufferPool.PROTECTED_INDEX_TICKS : 0);
+        }
+
+        long getChargedBytes() {
+            return Math.max(alignSize(byteCount), MIN_BYTES_PER_ENTRY);
+        }
+    }
 
     /** Creates a claimed segment. */
-    PoolSegment(long address, long byteSize, long dedicatedAddress) {
+    PoolSegment(long address, long byteSize, long dedicatedAddress, AtomicLong indexBytes) {
         this.address = address;
         this.byteSize = byteSize;
         this.dedicatedAddress = dedicatedAddress;
+        this.indexBytes = indexBytes;
     }
 
     static long alignSize(long byteCount) {
         return (byteCount + BufferTable.ALIGNMENT - 1) & -BufferTable.ALIGNMENT;
     }
 
-    /** Only the holder of the claim allocates and sweeps. It ends the claim with {@link #removeUser}. */
+    /** Only the holder of the claim allocates, samples and sweeps. It ends the claim with {@link #removeUser}. */
     boolean tryClaim() {
         return userCount.compareAndSet(0, 1);
     }
@@ -59,75 +96,84 @@ final class PoolSegment {
         return entries.isEmpty();
     }
 
-    synchronized BufferAllocation allocateBytes(long byteCount) {
+    /** The caller calls {@link #removeUser} after it has published the buffers in the memory. */
+    synchronized MemorySegment allocateBytes(long byteCount) {
+        MemorySegment memory = NativeMemory.getSegment(address + usedBytes, byteCount);
         userCount.incrementAndGet();
-        BufferAllocation allocation =
-                new BufferAllocation(this, NativeMemory.getSegment(address + usedBytes, byteCount));
         usedBytes += alignSize(byteCount);
-        return allocation;
+        return memory;
     }
 
-    synchronized void addEntry(BufferTable table, int index, MemorySegment buffer) {
-        entries.add(new Entry(table, index, (int) (buffer.address() - address), (int) buffer.byteSize()));
-    }
-
-    /** Returns the bytes that the buffers of open files take. */
-    synchronized long countLiveBytes() {
-        long byteCount = 0;
-        for (Entry entry : entries) {
-            byteCount += entry.table.isClosed() ? 0 : Math.max(entry.byteCount, MIN_BYTES_PER_ENTRY);
-        }
-        return byteCount;
-    }
-
-    synchronized boolean hasLiveBuffer() {
-        return entries.stream().anyMatch(entry -> !entry.table.isClosed());
-    }
-
-    synchronized long countReferencedBytes() {
-        long byteCount = 0;
-        for (Entry entry : entries) {
-            byteCount += !entry.table.isClosed() && entry.table.isReferenced(entry.index) ? entry.byteCount : 0;
-        }
-        return byteCount;
-    }
-
-    synchronized void clearReferences() {
-        for (Entry entry : entries) {
-            entry.table.clearReference(entry.index);
+    synchronized void addEntry(BufferTable table, int index, MemorySegment buffer, boolean isIndexPage) {
+        entries.add(new Entry(table, index, (int) (buffer.address() - address), (int) buffer.byteSize(), isIndexPage));
+        samples = null;
+        if (isIndexPage) {
+            indexBytes.addAndGet(buffer.byteSize());
         }
     }
 
-    /** Keeps the pinned buffers, and up to {@code maxKeptBytes} of the referenced ones, or of all live ones, that have at most {@code maxBufferBytes}. */
-    synchronized void sweepBuffers(long maxKeptBytes, long maxBufferBytes, boolean keepsUnreferenced) {
-        // Concurrent reads end in any order.
-        entries.sort(Comparator.comparingInt(Entry::offset));
-        List<Entry> keptEntries = new ArrayList<>();
-        usedBytes = 0;
+    /** Fills {@code scores} with the {@link #SAMPLE_COUNT} quantiles of the scores of the segment's bytes, in ascending order. */
+    synchronized void sampleScores(boolean protectsIndex, int[] scores) {
+        if (samples == null) {
+            samples = selectSamples();
+        }
+        for (int index = 0; index < SAMPLE_COUNT; index++) {
+            Entry entry = samples[index];
+            scores[index] = entry == null ? AccessScores.UNUSED : entry.getScore(protectsIndex);
+        }
+        Arrays.sort(scores);
+    }
+
+    private @Nullable Entry[] selectSamples() {
+        long totalBytes = 0;
         for (Entry entry : entries) {
-            BufferTable table = entry.table;
-            boolean isKept = !table.isClosed()
-                    && entry.byteCount <= maxBufferBytes
-                    && (keepsUnreferenced || table.isReferenced(entry.index))
-                    && Math.max(usedBytes, (long) keptEntries.size() * MIN_BYTES_PER_ENTRY)
-                                    + alignSize(entry.byteCount + 1L)
-                            <= maxKeptBytes;
-            if (!table.tryRemove(entry.index)) {
-                keptEntries.add(entry);
-                usedBytes = Math.max(usedBytes, entry.offset + alignSize(entry.byteCount));
-            } else if (isKept && moveBuffer(entry)) {
-                keptEntries.add(new Entry(table, entry.index, (int) usedBytes, entry.byteCount));
-                usedBytes += alignSize(entry.byteCount);
+            totalBytes += entry.getChargedBytes();
+        }
+        long intervalBytes = Math.max(totalBytes, byteSize) / SAMPLE_COUNT;
+        @Nullable Entry[] selected = new @Nullable Entry[SAMPLE_COUNT];
+        int sampleIndex = 0;
+        long endOffset = 0;
+        for (Entry entry : entries) {
+            endOffset += entry.getChargedBytes();
+            while (sampleIndex < SAMPLE_COUNT && sampleIndex * intervalBytes + intervalBytes / 2 < endOffset) {
+                selected[sampleIndex++] = entry;
             }
         }
-        entries = keptEntries;
+        return selected;
+    }
+
+    /** Evicts the unpinned buffers with a score of at most {@code maxScore}. Returns whether one was a page of an open index. */
+    synchronized boolean sweepBuffers(int maxScore, boolean protectsIndex) {
+        // Concurrent reads end in any order.
+        entries.sort(Comparator.comparingInt(entry -> entry.offset));
+        samples = null;
+        usedBytes = 0;
+        int keptCount = 0;
+        long evictedIndexBytes = 0;
+        boolean hasEvictedOpenIndex = false;
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
+            boolean isKept = maxScore != Integer.MAX_VALUE && entry.getScore(protectsIndex) > maxScore;
+            if ((isKept && entry.offset == usedBytes)
+                    || !entry.table.tryRemove(entry.index)
+                    || (isKept && moveBuffer(entry))) {
+                entries.set(keptCount++, entry);
+                usedBytes = Math.max(usedBytes, entry.offset + alignSize(entry.byteCount));
+            } else if (entry.isIndexPage) {
+                evictedIndexBytes += entry.byteCount;
+                hasEvictedOpenIndex |= !entry.table.isClosed();
+            }
+        }
+        while (entries.size() > keptCount) {
+            entries.removeLast();
+        }
+        indexBytes.addAndGet(-evictedIndexBytes);
+        return hasEvictedOpenIndex;
     }
 
     private boolean moveBuffer(Entry entry) {
-        if (entry.offset != usedBytes) {
-            NativeMemory.getSegment(address + usedBytes, entry.byteCount)
-                    .copyFrom(NativeMemory.getSegment(address + entry.offset, entry.byteCount));
-        }
+        NativeMemory.copyBytes(address + entry.offset, address + usedBytes, entry.byteCount);
+        entry.offset = (int) usedBytes;
         return entry.table.tryPublish(entry.index, address + usedBytes, 0);
     }
 }

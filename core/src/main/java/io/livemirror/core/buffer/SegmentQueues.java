@@ -4,16 +4,16 @@ import io.livemirror.core.buffer.BufferPool.Region;
 import io.livemirror.core.memory.NativeMemory;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The pool's memory: for each region, its segments from the least recently filled one on. Thread-safe. */
+/** The pool's memory: the resident segments, and the transient ones from the least recently filled one on. Thread-safe. */
 final class SegmentQueues {
     private static final Cleaner CLEANER = Cleaner.create();
 
@@ -23,26 +23,17 @@ final class SegmentQueues {
     private final List<PoolSegment> segments = new ArrayList<>();
 
     private final List<PoolSegment> releasedSegments = new ArrayList<>();
-    private final Map<Region, Queue> queues = new EnumMap<>(Region.class);
+    private final List<PoolSegment> residentSegments = new ArrayList<>();
+    private final SequencedSet<PoolSegment> transientSegments = new LinkedHashSet<>();
     private final AtomicLong totalBytes = new AtomicLong();
+    private final AtomicLong transientBytes = new AtomicLong();
+    private final AtomicLong indexBytes = new AtomicLong();
+    private final SplittableRandom random = new SplittableRandom(1);
     private long baseAddress;
-    private int sampleIndex;
-
-    private static final class Queue {
-        final SequencedSet<PoolSegment> segments = new LinkedHashSet<>();
-        final AtomicLong byteCount = new AtomicLong();
-    }
 
     SegmentQueues(long segmentBytes, long maxBytes) {
         this.segmentBytes = segmentBytes;
         this.maxBytes = maxBytes;
-        for (Region region : Region.values()) {
-            queues.put(region, new Queue());
-        }
-    }
-
-    private Queue getQueue(Region region) {
-        return Objects.requireNonNull(queues.get(region));
     }
 
     /** A caller that has read a nonzero {@code address} from a slot also sees the base address. */
@@ -56,7 +47,11 @@ final class SegmentQueues {
     }
 
     long getRegionBytes(Region region) {
-        return getQueue(region).byteCount.get();
+        return switch (region) {
+            case INDEX -> indexBytes.get();
+            case TRANSIENT -> transientBytes.get();
+            case COLUMNS -> Math.max(0, totalBytes.get() - transientBytes.get() - indexBytes.get());
+        };
     }
 
     /** Returns a claimed, empty segment of the standard size, or null if that would exceed {@code capacityBytes}. */
@@ -76,10 +71,11 @@ final class SegmentQueues {
 
     private PoolSegment addSegment(Region region) {
         if (releasedSegments.isEmpty()) {
-            segments.add(new PoolSegment(getBaseAddress() + segments.size() * segmentBytes, segmentBytes, 0));
+            segments.add(
+                    new PoolSegment(getBaseAddress() + segments.size() * segmentBytes, segmentBytes, 0, indexBytes));
             releasedSegments.add(segments.getLast());
         }
-        return moveToEnd(releasedSegments.removeLast(), region);
+        return assignRegion(releasedSegments.removeLast(), region);
     }
 
     /** The range stays allocated while the pool is reachable, because readers without a pin may read any part of it. */
@@ -102,35 +98,46 @@ final class SegmentQueues {
         }
         long allocation = NativeMemory.allocateBytes(byteCount + NativeMemory.IO_PAGE_BYTES);
         long address = (allocation + NativeMemory.IO_PAGE_BYTES - 1) & -NativeMemory.IO_PAGE_BYTES;
-        return moveToEnd(new PoolSegment(address, byteCount, allocation), region);
+        return assignRegion(new PoolSegment(address, byteCount, allocation, indexBytes), region);
     }
 
-    /** Claims the oldest segment of {@code region} that is not in use, and makes it the newest. Returns null if there is none. */
-    synchronized @Nullable PoolSegment claimOldest(Region region) {
-        for (PoolSegment segment : getQueue(region).segments) {
+    /** Claims the oldest transient segment that is not in use, and makes it the newest. Returns null if there is none. */
+    synchronized @Nullable PoolSegment claimOldestTransient() {
+        for (PoolSegment segment : transientSegments) {
             if (segment.tryClaim()) {
-                return moveToEnd(segment, region);
+                return assignRegion(segment, Region.TRANSIENT);
             }
         }
         return null;
     }
 
-    /** Claims the next standard segment in a cycle through all of them, or returns null if that one is in use or released. */
-    synchronized @Nullable PoolSegment claimNextSample() {
-        if (segments.isEmpty()) {
-            return null;
-        }
-        sampleIndex = (sampleIndex + 1) % segments.size();
-        return segments.get(sampleIndex).tryClaim() ? segments.get(sampleIndex) : null;
+    /** Returns random resident segments, which may repeat, or all if there are at most {@code sampleCount}. */
+    synchronized PoolSegment[] sampleResidentSegments(int sampleCount) {
+        int segmentCount = residentSegments.size();
+        PoolSegment[] samples = new PoolSegment[Math.min(sampleCount, segmentCount)];
+        Arrays.setAll(
+                samples,
+                index -> residentSegments.get(segmentCount <= sampleCount ? index : random.nextInt(segmentCount)));
+        return samples;
     }
 
-    synchronized PoolSegment moveToEnd(PoolSegment segment, Region region) {
+    synchronized List<PoolSegment> listSegments() {
+        return Stream.concat(residentSegments.stream(), transientSegments.stream())
+                .toList();
+    }
+
+    synchronized PoolSegment assignRegion(PoolSegment segment, Region region) {
         // The total never omits a segment that has memory, even for a moment.
         totalBytes.addAndGet(segment.region == null ? segment.byteSize : 0);
         removeFromQueue(segment);
+        if (region == Region.TRANSIENT) {
+            transientSegments.addLast(segment);
+            transientBytes.addAndGet(segment.byteSize);
+        } else {
+            segment.residentIndex = residentSegments.size();
+            residentSegments.add(segment);
+        }
         segment.region = region;
-        getQueue(region).segments.addLast(segment);
-        getQueue(region).byteCount.addAndGet(segment.byteSize);
         return segment;
     }
 
@@ -150,14 +157,15 @@ final class SegmentQueues {
     }
 
     private void removeFromQueue(PoolSegment segment) {
-        if (segment.region != null) {
-            getQueue(segment.region).segments.remove(segment);
-            getQueue(segment.region).byteCount.addAndGet(-segment.byteSize);
-            segment.region = null;
+        if (segment.region == Region.TRANSIENT) {
+            transientSegments.remove(segment);
+            transientBytes.addAndGet(-segment.byteSize);
+        } else if (segment.region != null) {
+            PoolSegment last = residentSegments.getLast();
+            last.residentIndex = segment.residentIndex;
+            residentSegments.set(segment.residentIndex, last);
+            residentSegments.removeLast();
         }
-    }
-
-    synchronized int countSegments(Region region) {
-        return getQueue(region).segments.size();
+        segment.region = null;
     }
 }

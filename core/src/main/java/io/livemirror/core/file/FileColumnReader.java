@@ -27,7 +27,6 @@ import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.ColumnVector;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +37,6 @@ public final class FileColumnReader implements EncodedColumn {
     /** The most that one read of consecutive blocks takes, which keeps them in the processor's cache until they are scanned. */
     private static final int MAX_READ_BYTES = 128 << 10;
 
-    /** While the pool is full, a scan adds one in this many of its reads to it, so that only repeated scans displace much. */
-    private static final int ADMISSION_INTERVAL = 16;
     /** After this many consecutive blocks, a reader that has waited for I/O loads the rest of its column in the background. */
     private static final int READ_AHEAD_BLOCK_COUNT = 3;
 
@@ -55,7 +52,7 @@ public final class FileColumnReader implements EncodedColumn {
     private @Nullable ColumnBlock block;
 
     private int lastIndex = -2;
-    /** The blocks of this reader's last read. Their first use does not show that they are worth keeping. */
+    /** The blocks of this reader's last read. */
     private int loadedStartIndex;
 
     private int loadedEndIndex;
@@ -70,6 +67,7 @@ public final class FileColumnReader implements EncodedColumn {
     FileColumnReader(FileColumn column, BufferPool pool) {
         this.column = column;
         this.pool = pool;
+        pool.updateTime();
     }
 
     public int getColumnId() {
@@ -111,7 +109,8 @@ public final class FileColumnReader implements EncodedColumn {
             return null;
         }
         ColumnBlock pinned = getBlock(blockIndex);
-        return pool.isPermanent(BufferTable.getAddress(getBuffers().markReferenced(blockIndex))) ? pinned : null;
+        pool.recordAccess(getBuffers(), blockIndex, BufferPool.Access.BLOCK_ADDRESS);
+        return pool.isPermanent(BufferTable.getAddress(getBuffers().readSlot(blockIndex))) ? pinned : null;
     }
 
     @Override
@@ -177,9 +176,7 @@ public final class FileColumnReader implements EncodedColumn {
         for (int start = from; start < to; runCount++) {
             int blockIndex = rowIndexes[start] >>> BLOCK_SHIFT;
             int end = EncodedColumn.findRunEnd(rowIndexes, start, to);
-            long slot = isInLastRead(blockIndex)
-                    ? getBuffers().readSlot(blockIndex)
-                    : getBuffers().markReferenced(blockIndex);
+            long slot = getBuffers().readSlot(blockIndex);
             long address = BufferTable.getAddress(slot);
             if (Integer.compareUnsigned(blockIndex - firstIndex, blockCount) >= 0
                     || slots[blockIndex - firstIndex] != 0
@@ -194,6 +191,11 @@ public final class FileColumnReader implements EncodedColumn {
         for (int index = 0; index < blockCount; index++) {
             if (slots[index] != 0 && !getBuffers().isUnchanged(firstIndex + index, slots[index])) {
                 return false;
+            }
+        }
+        for (int index = 0; index < blockCount; index++) {
+            if (slots[index] != 0) {
+                recordAccess(firstIndex + index);
             }
         }
         readBlockCount += runCount;
@@ -321,10 +323,11 @@ public final class FileColumnReader implements EncodedColumn {
     private MemorySegment getDirectory() {
         if (directory == null) {
             int index = column.getBlockCount();
-            long address = getBuffers().tryPin(index, true);
+            int previousScore = recordAccess(index);
+            long address = getBuffers().tryPin(index);
             Extent extent = column.directoryExtent;
             directory = NativeMemory.getSegment(
-                    address != 0 ? address : loadSlots(index, index + 1, extent, chooseRegion(false)), extent.size());
+                    address != 0 ? address : loadSlots(index, index + 1, extent, previousScore), extent.size());
         }
         return directory;
     }
@@ -338,9 +341,10 @@ public final class FileColumnReader implements EncodedColumn {
             readBlockCount++;
             sequentialBlockCount = blockIndex == lastIndex + 1 ? sequentialBlockCount + 1 : 0;
         }
-        long address = getBuffers().tryPin(blockIndex, !isInLastRead(blockIndex));
+        int previousScore = recordAccess(blockIndex);
+        long address = getBuffers().tryPin(blockIndex);
         if (address == 0) {
-            address = loadBlocks(blockIndex, getExtent(blockIndex));
+            address = loadBlocks(blockIndex, getExtent(blockIndex), previousScore);
         }
         lastIndex = blockIndex;
         try {
@@ -357,7 +361,7 @@ public final class FileColumnReader implements EncodedColumn {
     }
 
     /** A scan needs the following blocks next, and a lookup does not. */
-    private long loadBlocks(int blockIndex, Extent extent) {
+    private long loadBlocks(int blockIndex, Extent extent, int previousScore) {
         if (isInLastRead(blockIndex)) {
             // The pool is too small for the reads of all running scans.
             readBytes /= 2;
@@ -384,19 +388,25 @@ public final class FileColumnReader implements EncodedColumn {
         }
         loadedStartIndex = blockIndex;
         loadedEndIndex = endIndex;
-        return loadSlots(blockIndex, endIndex, extent, chooseRegion(isSequential));
+        return loadSlots(blockIndex, endIndex, extent, previousScore);
     }
 
-    private BufferPool.Region chooseRegion(boolean isSequential) {
-        boolean isTransient = IoClass.getCurrent() == IoClass.MAINTENANCE
-                || (isSequential
-                        && pool.isEvicting(BufferPool.Region.COLUMNS)
-                        && ThreadLocalRandom.current().nextInt(ADMISSION_INTERVAL) != 0);
-        return isTransient && !keepsBlocks ? BufferPool.Region.TRANSIENT : BufferPool.Region.COLUMNS;
+    /** Returns the previous score of the slot. */
+    private int recordAccess(int index) {
+        return pool.recordAccess(getBuffers(), index, BufferPool.Access.BLOCK);
+    }
+
+    private BufferAllocation allocateSlots(int previousScore, long byteCount) {
+        if (keepsBlocks || IoClass.getCurrent() == IoClass.REPLAY) {
+            return pool.allocateBytes(BufferPool.Region.COLUMNS, byteCount);
+        }
+        return IoClass.getCurrent() == IoClass.MAINTENANCE
+                ? pool.allocateBytes(BufferPool.Region.TRANSIENT, byteCount)
+                : pool.allocateBlocks(previousScore, byteCount);
     }
 
     /** Reads consecutive slots, of which the first has {@code extent}. Pins that one, and returns its address. */
-    private long loadSlots(int index, int endIndex, Extent extent, BufferPool.Region region) {
+    private long loadSlots(int index, int endIndex, Extent extent, int previousScore) {
         long endOffset = getExtent(endIndex - 1).getEndOffset();
         LocalRange uncached = column.file.file().findUncachedRange(extent.offset(), endOffset);
         if (uncached != null) {
@@ -404,7 +414,7 @@ public final class FileColumnReader implements EncodedColumn {
             column.diskReadBytes.addAndGet(endOffset - extent.offset());
             long address = endOffset - extent.offset() > ReadBatch.MAX_READ_BYTES
                     ? 0
-                    : tryLoadFromDisk(uncached, index, endIndex, extent, region);
+                    : tryLoadFromDisk(uncached, index, endIndex, extent, previousScore);
             if (address != 0) {
                 return address;
             }
@@ -416,7 +426,7 @@ public final class FileColumnReader implements EncodedColumn {
         // Blocks are unpacked in place. No stored one may end before its plain form, also if padding follows it in the
         // file.
         long storedOffset = plainBytes == storedBytes ? 0 : plainBytes - storedBytes + BufferTable.ALIGNMENT;
-        try (BufferAllocation allocation = pool.allocateBytes(region, storedOffset + storedBytes)) {
+        try (BufferAllocation allocation = allocateSlots(previousScore, storedOffset + storedBytes)) {
             MemorySegment stored = allocation.getMemory().asSlice(storedOffset, storedBytes);
             if (!column.file.tryRead(extent.offset(), stored, () -> startsWithExtent(stored, extent))) {
                 throw column.file.createChecksumError(
@@ -427,12 +437,12 @@ public final class FileColumnReader implements EncodedColumn {
     }
 
     /** Like {@link #loadSlots}, but returns 0 if the read or its checksum has failed. */
-    private long tryLoadFromDisk(LocalRange range, int index, int endIndex, Extent extent, BufferPool.Region region) {
+    private long tryLoadFromDisk(LocalRange range, int index, int endIndex, Extent extent, int previousScore) {
         long[] address = {0};
         ReadBatch batch = new ReadBatch();
         batch.addRead(range, content -> {
             if (startsWithExtent(content, extent)) {
-                try (BufferAllocation allocation = pool.allocateBytes(region, sumPlainBytes(index, endIndex))) {
+                try (BufferAllocation allocation = allocateSlots(previousScore, sumPlainBytes(index, endIndex))) {
                     address[0] = publishSlots(allocation, index, endIndex, content);
                 }
             }
@@ -589,7 +599,7 @@ public final class FileColumnReader implements EncodedColumn {
         for (int index = 0; index <= column.getBlockCount(); index++) {
             Extent extent = getExtent(index);
             boolean overlaps = extent.offset() < position + target.byteSize() && position < extent.getEndOffset();
-            long address = overlaps ? getBuffers().tryPin(index, false) : 0;
+            long address = overlaps ? getBuffers().tryPin(index) : 0;
             if (address != 0) {
                 try {
                     MemorySegment plain = NativeMemory.getSegment(address, getPlainBytes(index));

@@ -98,7 +98,7 @@ public final class PagedRange extends BufferTable {
             return readPinnedLong(alignedOffset) >>> shift
                     | readPinnedLong(alignedOffset + Long.BYTES) << (Long.SIZE - shift);
         }
-        long address = tryPin(pageIndex, false);
+        long address = tryPin(pageIndex);
         if (address == 0) {
             long start = offset - pageOffset;
             long byteCount = Math.min(PAGE_BYTES, byteSize - start);
@@ -120,7 +120,8 @@ public final class PagedRange extends BufferTable {
 
     /** Records a use of the page at {@code offset}, and returns its slot. */
     public long referencePage(long offset) {
-        return markReferenced(getPageIndex(offset));
+        pool.recordAccess(this, getPageIndex(offset), BufferPool.Access.INDEX_PAGE);
+        return readSlot(getPageIndex(offset));
     }
 
     /**

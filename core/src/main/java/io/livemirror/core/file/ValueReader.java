@@ -59,7 +59,7 @@ record ValueReader(
         if (byteCount > pool.getMaxPooledBytes()) {
             return;
         }
-        long address = buffers.tryPin(column.getChecksumSlot(), true);
+        long address = tryPinSlot(column.getChecksumSlot());
         if (address == 0) {
             try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.INDEX, byteCount)) {
                 address = allocation.publishAndPin(
@@ -151,7 +151,7 @@ record ValueReader(
             return locateValue(NativeMemory.getSegment(0, 0), rowIndex);
         }
         int slot = column.getHeadSlot(blockIndex);
-        long address = buffers.tryPin(slot, true);
+        long address = tryPinSlot(slot);
         if (address == 0) {
             // A thread that waits for the disk holds no memory of the pool.
             MemorySegment head = MemorySegment.ofArray(new byte[(int) headBytes]);
@@ -213,7 +213,7 @@ record ValueReader(
     private int @Nullable [] findChecksums(long start, long end) {
         long offset = getChecksumOffset(blockIndex, start);
         long byteCount = getChecksumOffset(blockIndex, end - 1) + Integer.BYTES - offset;
-        long address = buffers.tryPin(column.getChecksumSlot(), true);
+        long address = tryPinSlot(column.getChecksumSlot());
         if (address == 0) {
             return null;
         }
@@ -225,6 +225,11 @@ record ValueReader(
             }
         }
         return checksums;
+    }
+
+    private long tryPinSlot(int slot) {
+        pool.recordAccess(buffers, slot, BufferPool.Access.INDEX_PAGE);
+        return buffers.tryPin(slot);
     }
 
     /** A page that two blocks share has one checksum for the part of each. */

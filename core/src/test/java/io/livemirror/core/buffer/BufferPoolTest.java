@@ -140,9 +140,12 @@ class BufferPoolTest {
 
     private MemorySegment pinBuffer(BufferTable table, int index, BufferPool.Region region) {
         MemorySegment content = createContent(index);
-        long address = table.tryPin(index, true);
+        int previousScore = pool.recordAccess(table, index, BufferPool.Access.BLOCK);
+        long address = table.tryPin(index);
         if (address == 0) {
-            try (BufferAllocation allocation = pool.allocateBytes(region, content.byteSize())) {
+            try (BufferAllocation allocation = region == BufferPool.Region.COLUMNS
+                    ? pool.allocateBlocks(previousScore, content.byteSize())
+                    : pool.allocateBytes(region, content.byteSize())) {
                 address = allocation.publishAndPin(
                         table, index, allocation.getMemory().copyFrom(content));
             }
