@@ -14,7 +14,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Chooses the consecutive row groups of one table that become one file. It is used for one decision. */
 public final class FilePlanner {
-    private static final long MAX_FILE_BYTES = 64 << 20;
+    static final long MAX_FILE_BYTES = 64 << 20;
     /** The writer holds one block on the heap. */
     private static final long MAX_BLOCK_BYTES = 16 << 20;
     /** A flush takes preceding files along while they keep at most this fraction of a write buffer's rows. */
@@ -28,6 +28,9 @@ public final class FilePlanner {
     private static final int MAX_MERGED_FILE_COUNT = 16;
     /** Files are rewritten at a loss while over this fraction of their rows is dead, which is 1.4 times the live rows. */
     private static final double MAX_DEAD_FRACTION = 0.285;
+
+    /** A row is young until its table has assigned the row ids of this many full files after it, or as many as it has rows. */
+    private static final int YOUNG_FILE_COUNT = 8;
 
     /** Rewriting this fraction of a write buffer's rows costs about as much as writing a file at all. */
     private static final int TINY_FILE_DIVISOR = 128;
@@ -143,22 +146,23 @@ public final class FilePlanner {
     RewriteSearch startRewriteSearch(long deadRowCount, Predicate<RowGroup> isCandidate) {
         boolean hasTooManyDeadRows = deadRowCount
                 > MAX_DEAD_FRACTION * table.getTracker().getTotals().uploadedRowCount();
-        return new RewriteSearch(hasTooManyDeadRows ? MAX_DEAD_FRACTION / (1 - MAX_DEAD_FRACTION) : 1, isCandidate);
+        return new RewriteSearch(hasTooManyDeadRows, isCandidate);
     }
 
     /**
      * Finds the files whose rewrite removes the most dead rows and files per copied row. A rewrite must remove as much as
-     * it copies, unless the table has too many dead rows.
+     * it copies, and more if its rows are young. While the table has too many dead rows, the table's own ratio is enough.
      */
     final class RewriteSearch {
         private final Predicate<RowGroup> isCandidate;
-        private double bestRatio;
+        private final boolean hasTooManyDeadRows;
+        private double bestScore;
         private int bestStart;
         private int bestEnd;
 
-        private RewriteSearch(double minRatio, Predicate<RowGroup> isCandidate) {
+        private RewriteSearch(boolean hasTooManyDeadRows, Predicate<RowGroup> isCandidate) {
             this.isCandidate = isCandidate;
-            bestRatio = minRatio;
+            this.hasTooManyDeadRows = hasTooManyDeadRows;
         }
 
         /** Examines the ranges of files that start from {@code fromIndex} to {@code toIndex}, exclusive. */
@@ -173,8 +177,12 @@ public final class FilePlanner {
                 Range range = new Range(start);
                 while (range.end < candidateEnd && (range.end == start || range.canAddNextGroup())) {
                     range.addNextGroup();
-                    if (range.computeRatio() > bestRatio) {
-                        bestRatio = range.computeRatio();
+                    double ratio = range.computeRatio();
+                    double score = ratio * range.computeAgeWeight();
+                    boolean isEligible =
+                            hasTooManyDeadRows ? ratio > MAX_DEAD_FRACTION / (1 - MAX_DEAD_FRACTION) : score > 1;
+                    if (isEligible && score > bestScore) {
+                        bestScore = score;
                         bestStart = start;
                         bestEnd = range.end;
                     }
@@ -226,6 +234,21 @@ public final class FilePlanner {
             keptBytes += next.keptBytes;
             deadRowCount += next.group.getStoredRowCount() - next.keptRowCount;
             largestKeptRowCount = Math.max(largestKeptRowCount, next.keptRowCount);
+        }
+
+        /** Young rows are the likeliest to be deleted, so waiting saves more of their copy. Copying a few rows costs little anyway. */
+        double computeAgeWeight() {
+            if (keptRowCount <= configuration.maxBufferRowCount()) {
+                return 1;
+            }
+            long middleRowId = (groups.getGroup(start).getFirstRowId()
+                            + groups.getGroup(end - 1).getEndRowId())
+                    / 2;
+            double youngRowCount = Math.clamp(
+                    table.getTracker().getTotals().uploadedRowCount(),
+                    1,
+                    (long) YOUNG_FILE_COUNT * configuration.maxFileRowCount());
+            return Math.sqrt(Math.min(1, (table.getNextRowId() - middleRowId) / youngRowCount));
         }
 
         /** Returns the dead rows and the cost of the files that a rewrite removes, per row that it copies. */

@@ -12,13 +12,20 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the background jobs of one table: at most one flush or adoption, one rewrite and two index jobs at a time. */
 final class TableMaintenance {
-    /** How long sealed buffers wait for their rows to die before a flush, while memory is plentiful. */
+    /** Sealed buffers wait for the next checkpoint while the node's write buffers take less than this fraction of its budget. */
+    private static final int RETAINED_BUFFERS_DIVISOR = 8;
+    /** They wait no longer than the default checkpoint interval. */
+    private static final long MAX_BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** Buffers whose live rows are below this fraction are cheap to flush, and their dead rows slow the scans of a hot table. */
+    private static final int HOT_BUFFERS_DIVISOR = 8;
+    /** How long other sealed buffers wait for their rows to be deleted before a flush, at low memory pressure. */
     private static final long BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** After this long, buffers are flushed although the horizon has not passed them. */
     private static final long STALLED_HORIZON_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -200,9 +207,16 @@ final class TableMaintenance {
         long liveRowCount =
                 pending.stream().mapToLong(RowGroup::getLiveRowCount).sum();
         if (pressure.isAtLeast(Pressure.HIGH)
-                || waitedNanos >= STALLED_HORIZON_NANOS
                 || liveRowCount >= configuration.maxFileRowCount() * 3L / 4
                 || !pending.getFirst().isInMemory()) {
+            return Long.MAX_VALUE;
+        }
+        if (pressure == Pressure.LOW
+                && waitedNanos < MAX_BUFFER_RETENTION_NANOS
+                && canWaitForCheckpoint(pending, liveRowCount)) {
+            return 0;
+        }
+        if (waitedNanos >= STALLED_HORIZON_NANOS) {
             return Long.MAX_VALUE;
         }
         // A flush drops only what is dead at the horizon, so rows that are newer than it would all be written.
@@ -210,6 +224,23 @@ final class TableMaintenance {
                 table.getTimeline().findEndRowId(source.snapshots().getHorizon());
         boolean isDue = pressure.isAtLeast(Pressure.MEDIUM) || waitedNanos >= BUFFER_RETENTION_NANOS;
         return isDue && pending.getFirst().getEndRowId() <= settledEndRowId ? settledEndRowId : 0;
+    }
+
+    /** One file per checkpoint omits more dead rows than several, and needs one level of merges less. */
+    private boolean canWaitForCheckpoint(List<RowGroup> pending, long liveRowCount) {
+        long storedRowCount =
+                pending.stream().mapToLong(RowGroup::getStoredRowCount).sum();
+        long byteCount = pending.stream()
+                .mapToLong(group -> group.getData().getByteSize())
+                .sum();
+        RowGroup last = Objects.requireNonNull(table.getVersion().groups().getLast());
+        boolean canShareFile = !table.isSealed(last)
+                && table.getVersion().findNextFloor(pending.getFirst().getFirstRowId()) > last.getFirstRowId();
+        return canShareFile
+                && liveRowCount > storedRowCount / HOT_BUFFERS_DIVISOR
+                && byteCount < FilePlanner.MAX_FILE_BYTES * 3 / 4
+                && source.budget().getUsage().writeBufferBytes()
+                        < configuration.memoryLimitBytes() / RETAINED_BUFFERS_DIVISOR;
     }
 
     private void sealBufferIfNeeded(Pressure pressure) {
