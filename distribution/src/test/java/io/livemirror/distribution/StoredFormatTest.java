@@ -21,11 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
     void releasedDirectoryKeepsItsRowsAndAcceptsChanges(String version) throws Exception {
         try (TestCluster cluster = new TestCluster(extractArchive(version), 1, "1g")) {
-            if (version.equals("0.3.0")) {
-                // This release recorded inode numbers, so its extracted directory is a copy, whose log needs the
+            boolean hasIdentityAndBackup = !List.of("0.1.0", "0.2.0").contains(version);
+            if (hasIdentityAndBackup) {
+                // These releases record inode numbers, so an extracted directory is a copy, whose log needs the
                 // operator's consent.
                 Commands.runLivemirror(
                                 "admin",
@@ -57,7 +58,7 @@ class StoredFormatTest {
                     .containsExactly("SELECT|parcel");
 
             assertChangesFindStoredKeys(cluster);
-            if (version.equals("0.3.0")) {
+            if (hasIdentityAndBackup) {
                 assertKeysAreComparedByValue(cluster, 5);
                 assertBackupRestores(cluster.getDirectory());
             }
