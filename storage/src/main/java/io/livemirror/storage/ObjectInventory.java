@@ -3,6 +3,7 @@ package io.livemirror.storage;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -10,8 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One source's objects in the object store, whether or not a store is open. All methods block and are thread-safe. */
 public interface ObjectInventory {
-    /** Objects that no retained checkpoint needs, and whether such a checkpoint keeps others from being listed. */
-    record DeletionCandidates(List<ObjectName> names, boolean hasRetainedObjects) {}
+    /**
+     * Objects that no retained checkpoint needs, and whether such a checkpoint keeps others from being listed.
+     *
+     * @param otherObjectCount the stored objects that are not in {@code names}
+     */
+    record DeletionCandidates(List<ObjectName> names, boolean hasRetainedObjects, int otherObjectCount) {}
+
+    /** Returns the time between listings of a source. A request returns 1,000 keys, so their cost per second is constant. */
+    static Duration computeListingInterval(int objectCount) {
+        return Duration.ofSeconds(10L * (objectCount / 1000));
+    }
 
     List<ObjectName> listObjects() throws IOException;
 

@@ -2,6 +2,7 @@ package io.livemirror.storage.checkpoint;
 
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.storage.GarbageObjects;
+import io.livemirror.storage.ObjectInventory;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.maintenance.Announcement;
@@ -20,6 +21,7 @@ import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -42,13 +44,6 @@ public final class CheckpointCoordinator {
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /**
-     * A search for garbage lists all of the source's objects, 1,000 per request. Spacing the searches of a larger source
-     * by this much per request keeps their cost per second constant.
-     */
-    private static final long GARBAGE_INTERVAL_NANOS_PER_REQUEST = TimeUnit.SECONDS.toNanos(10);
-
-    private static final int OBJECTS_PER_LIST_REQUEST = 1000;
     private static final int ADOPTION_STEP_OBJECT_COUNT = 128;
 
     private final MaintenanceContext context;
@@ -260,8 +255,9 @@ public final class CheckpointCoordinator {
 
     private void startGarbageReport(CheckpointState state) {
         long nowNanos = source.clock().getMonotonicNanos();
-        long requestCount = state.getReferencedNames().size() / OBJECTS_PER_LIST_REQUEST;
-        if (nowNanos - lastGarbageNanos >= requestCount * GARBAGE_INTERVAL_NANOS_PER_REQUEST) {
+        Duration interval = ObjectInventory.computeListingInterval(
+                state.getReferencedNames().size());
+        if (nowNanos - lastGarbageNanos >= interval.toNanos()) {
             hasUnreportedGarbage = false;
             lastGarbageNanos = nowNanos;
             isReading = true;

@@ -5,6 +5,7 @@ import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.ObjectInventory;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +50,9 @@ final class ObjectCollector {
     private boolean isDropped;
     private boolean isRunning;
     private long nextPassMicros = Long.MAX_VALUE;
+    /** Also a repeated pass lists all objects, because only that shows that the newest checkpoint is still complete. */
+    private long nextListingMicros = Long.MIN_VALUE;
+
     private long passIntervalMicros = PASS_INTERVAL_MICROS;
     private @Nullable Request request;
 
@@ -116,7 +120,7 @@ final class ObjectCollector {
     void runDueWork(long nowMicros, long[] pinnedTimestamps) {
         if (request != null && nowMicros >= request.nextSendMicros) {
             sendRequest(request);
-        } else if (!isRunning && nowMicros >= nextPassMicros) {
+        } else if (!isRunning && nowMicros >= nextPassMicros && (isDropped || nowMicros >= nextListingMicros)) {
             isRunning = true;
             nextPassMicros = Long.MAX_VALUE;
             GarbageObjects listed = isDropped ? null : Objects.requireNonNull(garbage);
@@ -135,6 +139,8 @@ final class ObjectCollector {
     }
 
     private void requestRelease(ObjectInventory.DeletionCandidates candidates) {
+        Duration interval = ObjectInventory.computeListingInterval(candidates.otherObjectCount());
+        nextListingMicros = context.getMicros() + TimeUnit.MICROSECONDS.convert(interval);
         listVoterIds().forEach(this::addReader);
         request = new Request(candidates);
         context.getReferences()

@@ -12,6 +12,7 @@ final class FaultyObjectStore implements ObjectStore {
     final MemoryObjectStore reliableStore = new MemoryObjectStore();
     double failureProbability;
     Consumer<String> putListener = _ -> {};
+    Consumer<String> listListener = _ -> {};
     /** Unless null, collects the keys of deletions, which then stay in flight. */
     List<String> pendingDeletionKeys;
 
@@ -46,6 +47,7 @@ final class FaultyObjectStore implements ObjectStore {
     @Override
     public List<String> list(String prefix) throws IOException {
         failRandomly();
+        listListener.accept(prefix);
         return reliableStore.list(prefix);
     }
 
