@@ -4,7 +4,6 @@ import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.ReadableFile;
-import io.livemirror.core.io.WritePacer;
 import io.livemirror.objectstore.CachedObject.Range;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -85,11 +84,10 @@ final class ObjectFetcher implements AutoCloseable {
         }
     }
 
+    /** The calling reader waits for this, so it is outside the budget of background writes. */
     private static void syncRange(CachedObject object, Range range) throws IOException {
         try (DiskFile target = object.file.openForWriting()) {
-            WritePacer pacer = new WritePacer(target::sync, 0);
-            pacer.recordWrite(range.getByteCount());
-            pacer.syncWrites();
+            IoScheduler.DISK_WRITES.runRequest(range.getByteCount(), target::sync);
         }
     }
 

@@ -18,7 +18,8 @@ public interface Disk {
 
     /**
      * Opens an existing file whose writes are durable when they return. It bypasses the page cache where the file
-     * system allows, so all access is aligned to {@link #BLOCK_BYTES} and uses direct buffers.
+     * system allows, so all access is aligned to {@link #BLOCK_BYTES} and uses direct buffers. Its writes have
+     * priority over those within the {@link WriteBudget}.
      */
     DiskFile openSynchronousFile(Path path) throws IOException;
 

@@ -17,10 +17,11 @@ public interface DiskFile extends Closeable {
     /** Writes {@code content} at {@code position} durably, at the pace of a {@link WritePacer}. */
     default void writePaced(long position, MemorySegment content) throws IOException {
         WritePacer pacer = new WritePacer(this::sync, 0);
-        for (long offset = 0; offset < content.byteSize(); offset += WritePacer.SYNC_INTERVAL_BYTES) {
-            long chunkBytes = Math.min(WritePacer.SYNC_INTERVAL_BYTES, content.byteSize() - offset);
+        for (long offset = 0; offset < content.byteSize(); ) {
+            long chunkBytes = Math.min(IoScheduler.WRITE_BUDGET.getChunkBytes(), content.byteSize() - offset);
             write(position + offset, content.asSlice(offset, chunkBytes).asByteBuffer());
             pacer.recordWrite(chunkBytes);
+            offset += chunkBytes;
         }
         pacer.syncWrites();
     }

@@ -21,6 +21,7 @@ public final class IoScheduler {
 
     static final IoQueue DISK_LOOKUPS = new IoQueue(2 * DISK_REQUEST_BYTES, 16);
     public static final IoQueue DISK_WRITES = new IoQueue(8 << 20, 32);
+    public static final WriteBudget WRITE_BUDGET = new WriteBudget(System.nanoTime());
     /** Together, these leave some of the object store's 64 connections to replay and the catalog. */
     public static final IoQueue DOWNLOADS = new IoQueue(64 << 20, 40);
 

@@ -46,12 +46,12 @@ final class LocalDisk implements Disk {
     public DiskFile openSynchronousFile(Path path) throws IOException {
         try {
             if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
-                return new ChannelFile(path, FileChannel.open(path, READ, WRITE, DSYNC, findDirectOption()));
+                return new LogFile(path, FileChannel.open(path, READ, WRITE, DSYNC, findDirectOption()));
             }
         } catch (IOException | UnsupportedOperationException | ReflectiveOperationException directAccessRefused) {
             // Some file systems refuse O_DIRECT. Any other cause fails again below.
         }
-        return new ChannelFile(path, FileChannel.open(path, READ, WRITE, DSYNC));
+        return new LogFile(path, FileChannel.open(path, READ, WRITE, DSYNC));
     }
 
     @Override
@@ -179,7 +179,29 @@ final class LocalDisk implements Disk {
         }
     }
 
-    private record ChannelFile(Path path, FileChannel channel) implements DiskFile {
+    /** A synchronous file whose writes' durations control the {@link WriteBudget}. */
+    private static final class LogFile extends ChannelFile {
+        LogFile(Path path, FileChannel channel) {
+            super(path, channel);
+        }
+
+        @Override
+        public void write(long position, ByteBuffer source) throws IOException {
+            long startNanos = System.nanoTime();
+            super.write(position, source);
+            IoScheduler.WRITE_BUDGET.recordLogSync(System.nanoTime() - startNanos);
+        }
+    }
+
+    private static class ChannelFile implements DiskFile {
+        private final Path path;
+        private final FileChannel channel;
+
+        ChannelFile(Path path, FileChannel channel) {
+            this.path = path;
+            this.channel = channel;
+        }
+
         @Override
         public void read(long position, ByteBuffer target) throws IOException {
             long nextPosition = position;

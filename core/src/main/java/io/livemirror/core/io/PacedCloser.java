@@ -6,25 +6,24 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
- * Closes the last references to deleted files in the background, one at a time and with pauses.
+ * Closes the last references to deleted files in the background, one at a time and within the {@link WriteBudget}.
  *
  * <p>The file system frees a file's blocks at that moment. If it also discards them, a burst of such closes occupies the
  * device and delays the log's fsync; see journal/decisions/paced-deletion.md.
  */
 public final class PacedCloser {
-    /** A pause is this many times as long as the preceding close, so a device that frees quickly is not slowed down. */
-    private static final int PAUSE_FACTOR = 2;
+    /** A close counts as the bytes that a typical device writes in its duration, so one that frees quickly costs little. */
+    private static final double BYTES_PER_CLOSE_NANO = 0.5;
 
-    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_CLOSE_BYTES = 4 << 20;
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 10;
 
     private final ThreadPoolExecutor executor;
     private final int maxPacedCount;
 
-    /** Creates a closer that omits the pauses while more than {@code maxPacedCount} resources wait. It never blocks a caller. */
+    /** Creates a closer that ignores the budget while more than {@code maxPacedCount} resources wait. It never blocks a caller. */
     public PacedCloser(String threadName, int maxPacedCount) {
         this.maxPacedCount = maxPacedCount;
         executor = new ThreadPoolExecutor(
@@ -48,7 +47,8 @@ public final class PacedCloser {
             throw new UncheckedIOException(e);
         }
         if (executor.getQueue().size() <= maxPacedCount) {
-            LockSupport.parkNanos(Math.min(MAX_PAUSE_NANOS, PAUSE_FACTOR * (System.nanoTime() - startNanos)));
+            IoScheduler.WRITE_BUDGET.acquireBytes(
+                    Math.min(MAX_CLOSE_BYTES, (long) (BYTES_PER_CLOSE_NANO * (System.nanoTime() - startNanos))));
         }
     }
 }

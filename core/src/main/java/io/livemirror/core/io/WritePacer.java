@@ -4,12 +4,10 @@ import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Syncs a file while it is written, in the turn of the writer's class. Unsynced data would reach the device later in one
+ * Syncs a file while it is written, within the {@link WriteBudget}. Unsynced data would reach the device later in one
  * burst, which delays the log's fsync. Thread-safe.
  */
 public final class WritePacer {
-    public static final int SYNC_INTERVAL_BYTES = 2 << 20;
-
     private final IoClass.Action<IOException> sync;
     private final AtomicLong unsyncedBytes;
 
@@ -19,9 +17,9 @@ public final class WritePacer {
         unsyncedBytes = new AtomicLong(-unpacedBytes);
     }
 
-    /** Counts bytes that have been written, and syncs if they complete an interval. */
+    /** Counts bytes that have been written, and syncs if they complete a chunk. */
     public void recordWrite(long byteCount) throws IOException {
-        if (unsyncedBytes.addAndGet(byteCount) >= SYNC_INTERVAL_BYTES) {
+        if (unsyncedBytes.addAndGet(byteCount) >= IoScheduler.WRITE_BUDGET.getChunkBytes()) {
             syncWrites();
         }
     }
@@ -29,6 +27,9 @@ public final class WritePacer {
     /** Syncs unless nothing has been counted since the last sync. */
     public void syncWrites() throws IOException {
         long byteCount = unsyncedBytes.getAndSet(0);
+        if (byteCount > 0 && IoClass.getCurrent() != IoClass.REPLAY) {
+            IoScheduler.WRITE_BUDGET.acquireBytes(byteCount);
+        }
         if (byteCount != 0) {
             IoScheduler.DISK_WRITES.runRequest(byteCount, sync);
         }

@@ -10,6 +10,7 @@ import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.cluster.source.watermark.SnapshotAges;
 import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.WriteCounters;
 import io.livemirror.objectstore.S3RequestCounter;
 import io.livemirror.session.QueryMetrics;
@@ -90,6 +91,16 @@ final class NodeMetrics {
                 "Total duration of the log writes that took 20 ms or more",
                 Tags.empty(),
                 host.getLogStallTime().toNanos() / 1e9);
+        addGauge(
+                "write.budget.bytes.per.second",
+                "The rate allowed to flushes, rewrites, spills and deletions",
+                Tags.empty(),
+                IoScheduler.WRITE_BUDGET.getBytesPerSecond());
+        addCounter(
+                "write.budget.wait.seconds",
+                "Total time that background writes have waited for their budget",
+                Tags.empty(),
+                IoScheduler.WRITE_BUDGET.getWaitNanos() / 1e9);
         WriteCounters.getBytesByKind()
                 .forEach((kind, byteCount) -> addCounter(
                         "storage.written.bytes",
