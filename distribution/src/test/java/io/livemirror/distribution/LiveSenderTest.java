@@ -84,8 +84,10 @@ class LiveSenderTest {
         try (Writer input = ingest.outputWriter()) {
             for (int id = 1; id <= steps.size(); id++) {
                 String amount = steps.get(id - 1).getLast();
-                cluster.execute(steps.get(id - 1).getFirst()
-                        + "; ALTER TABLE item SET SOURCE shard MIGRATED AT SEQUENCE " + id);
+                cluster.execute(steps.get(id - 1).getFirst());
+                if (steps.get(id - 1).getFirst().matches(".*(CREATE TABLE item|ADD amount).*")) {
+                    cluster.execute("ALTER TABLE item SET SOURCE shard MIGRATED AT SEQUENCE " + id);
+                }
                 input.write(ChangeLog.formatTransaction(
                                 id,
                                 id,

@@ -60,7 +60,7 @@ class PushedMigrationTest {
 
     @AfterEach
     void dropDefinitions() throws Exception {
-        cluster.execute("DROP SOURCE IF EXISTS shard, other; DROP TABLE IF EXISTS item, archive, event");
+        cluster.execute("DROP SOURCE IF EXISTS shard, other; DROP TABLE IF EXISTS item, archive, event, draft");
     }
 
     @ParameterizedTest
@@ -89,6 +89,23 @@ class PushedMigrationTest {
         declareMigration(2);
         sendLog(log);
         assertRows("SELECT price FROM item WHERE id = 2", "20");
+    }
+
+    @Test
+    void reuseInAnotherLetterCaseIsRefused() throws Exception {
+        cluster.execute("ALTER TABLE item ADD \"Price\" int");
+        assertRefused(() -> sendLog(formatInsert(1, "'Price':10")), "55000", "\"Price\"");
+
+        cluster.execute("CREATE TABLE \"Draft\" (id int PRIMARY KEY); ALTER TABLE \"Draft\" RENAME TO archive");
+        cluster.execute("CREATE TABLE draft (id int PRIMARY KEY)");
+        assertRefused(
+                () -> sendLog(formatTransaction(1, 1, "{'op':'truncate','table':'Draft'}")), "55000", "\"draft\"");
+    }
+
+    @Test
+    void defaultThatConvertsTheTextNowIsComputed() throws Exception {
+        cluster.execute("CREATE TABLE event (id int PRIMARY KEY, created date DEFAULT ('now'::text)::date)");
+        assertRefused(() -> loadFile("event", "id\n1\n"), "23502", "only the source can evaluate");
     }
 
     @Test

@@ -34,6 +34,15 @@ public record Namespace(int ownerId, List<Entry> entries) {
         return new Namespace(ownerId, AccessControl.setElement(entries, entry, isPresent));
     }
 
+    /** Returns the rights on a new schema to which a source moves one of this schema's tables. */
+    public Namespace createSuccessor() {
+        return new Namespace(
+                AccessControl.SUPERUSERS_ID,
+                entries.stream()
+                        .filter(entry -> entry.privilege == Privilege.USAGE)
+                        .toList());
+    }
+
     Namespace withoutGrantee(int roleId) {
         return new Namespace(
                 ownerId,

@@ -4,6 +4,7 @@ import io.livemirror.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -84,14 +85,21 @@ public record ReusedNames(Map<String, Integer> formerTableIds, List<Entry> entri
                 : entry);
         Map<String, Integer> tableIds =
                 new HashMap<>((previous == null ? this : withFormerName(previous.schema())).formerTableIds);
-        Integer formerTableId = tableIds.remove(BindingRegistry.formatName(schema));
-        if (formerTableId != null && formerTableId != previousId) {
+        // A sender tries a name that matches nothing in lower case.
+        String tableName = BindingRegistry.formatName(schema);
+        List<Integer> formerIds = Set.copyOf(tableIds.keySet()).stream()
+                .filter(name ->
+                        name.equals(tableName) || name.toLowerCase(Locale.ROOT).equals(tableName))
+                .map(tableIds::remove)
+                .toList();
+        if (formerIds.stream().anyMatch(formerId -> formerId != previousId)) {
             changed.removeIf(entry -> entry.reuse.tableId() == schema.id() && entry.reuse.namesTable());
             changed.add(new Entry(new NameReuse(schema.id(), schema.version(), schema.formatName(), 0, 0), Map.of()));
         }
         Map<String, Integer> previousColumnIds = previous == null ? Map.of() : resolveColumnNames(previous);
         resolveColumnNames(table).forEach((name, columnId) -> {
-            int formerId = previousColumnIds.getOrDefault(name, columnId);
+            int formerId = previousColumnIds.getOrDefault(
+                    name, previousColumnIds.getOrDefault(name.toLowerCase(Locale.ROOT), columnId));
             if (formerId != columnId && !HiddenColumns.isHiddenName(name)) {
                 changed.add(
                         new Entry(new NameReuse(schema.id(), schema.version(), name, columnId, formerId), Map.of()));

@@ -289,6 +289,13 @@ final class TableStatements {
     private static boolean callsFunction(ExpressionNode node) {
         return switch (node) {
             case ExpressionNode.FunctionCall _, ExpressionNode.ValueKeyword _ -> true;
+            // PostgreSQL converts the text of ('now'::text)::date at each insert.
+            case ExpressionNode.Cast cast
+            when cast.operand() instanceof ExpressionNode.Cast inner
+                    && inner.operand() instanceof ExpressionNode.Constant constant
+                    && constant.text().matches("(?is).*\\b(now|today|tomorrow|yesterday)\\b.*") ->
+                ConstantBinder.resolveType(inner.type()).kind().isString()
+                        && !ConstantBinder.resolveType(cast.type()).kind().isString();
             case ExpressionNode.Cast cast -> callsFunction(cast.operand());
             case ExpressionNode.Operator operator ->
                 operator.operands().stream().anyMatch(TableStatements::callsFunction);

@@ -105,8 +105,12 @@ final class NameSuccession {
         Catalog current = editor.getCatalog();
         Map<String, ReleasedName> names = new HashMap<>(current.bindings().releasedNames());
         names.values().removeIf(name -> TableReplacement.findCurrentId(current, name.tableId()) == 0);
-        if (released != null && !released.isAliased()) {
+        if (released != null && !released.isAliased() && !current.schemaNames().contains(table.schemaName())) {
             editor.addSchema(table.schemaName());
+            editor.updateAccess(access -> access.withNamespace(
+                    table.schemaName(),
+                    access.getNamespace(mirrored.definition.schema().schemaName())
+                            .createSuccessor()));
         }
         if (released != null && base.features().hasLevel2() && (inherited == null || !isReverted(inherited))) {
             names.put(
