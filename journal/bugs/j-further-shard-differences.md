@@ -12,6 +12,8 @@
 | A table in `excluded_tables` was renamed, and returned with its dropped column. | Its mapping named no mirrored table. | It inherits from the table of its former name. | The same |
 | A reference source that lacked or excluded the table gave 0 rows. | No check covered it. | The table fails. | `UnpublishedTableTest` |
 | A pushed insert stored NULL for each omitted default of a table that PostgreSQL had created, even for `DEFAULT 5`. | The connector read no defaults. | It records those columns as [computed](j15-computed-default-stores-null.md). | `ShardDifferenceTest` |
+| `DEFAULT ('now'::text)::date` gave each row the date of `CREATE TABLE`. | Casts counted as constant. | It is a computed default. | `PushedMigrationTest` |
+| A log's `Price` moved from `price` to a new `"Price"`, and `Draft` from a renamed table to a new `draft`. | A [reuse](h400-resend-uses-later-names.md) ignored the sender's fallback to lower case. | It includes that. | The same |
 | With `--null`, a one-column file lost the key `''`. | The parser skipped empty lines. | Such a line is a [blank row](h381-blank-csv-row.md). | `FileLoadTest` |
 
 ## Rejected
@@ -25,6 +27,10 @@
 
 The wait for the lookup first stopped the connector's own reads, whose catalog has no bindings, so that every table seemed to be unfilled. Backfills
 then fell back to reloads, which failed two cases of `ShardDifferenceTest`.
+
+## Cost
+
+A view of a column fails until it is replaced, if the operator drops another column while only some shards have reused the first one's name.
 
 ## Not bugs
 
