@@ -3,9 +3,7 @@ package io.livemirror.core.encoding;
 import io.livemirror.core.encoding.BlockHeader.Encoding;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.memory.Layouts;
-import io.livemirror.core.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record BitPacking(BlockHeader header, int headBytes, int width, int groupCount, int plainBytes) {
     private static final int GROUP_ELEMENT_COUNT = 512;
-    private static final int LINE_BYTES = 64;
+    static final int LINE_BYTES = 64;
     private static final int MAX_STRING_LENGTH = 60;
 
     /** A block in its packed form, with {@code bitCount} bits per element. */
@@ -191,11 +189,19 @@ public record BitPacking(BlockHeader header, int headBytes, int width, int group
         return inverse;
     }
 
-    /** Restores the plain form. Both segments are native, and they may overlap if {@code packed} does not end before {@code plain}. */
+    /** Restores the plain form. The segments may overlap if {@code packed} does not end before {@code plain}. */
     public void unpackBlock(MemorySegment packed, int bitCount, MemorySegment plain) {
         long parameter = packed.get(Layouts.LONG, headBytes);
         MemorySegment.copy(packed, 0, plain, 0, headBytes);
-        unpackGroups(packed.asSlice(getGroupOffset(0, bitCount)), bitCount, parameter, plain.asSlice(headBytes));
+        UnpackKernels kernels = new UnpackKernels(
+                bitCount, getLaneBitCount(), getLaneOnes(), getFactor(parameter), getBase(parameter), getSignBits());
+        MemorySegment packedLines = packed.asSlice(getGroupOffset(0, bitCount));
+        MemorySegment plainLines = plain.asSlice(headBytes, getTailOffset() - headBytes);
+        if (UnpackKernels.IS_VECTORIZED) {
+            kernels.unpackVectors(packedLines, plainLines);
+        } else {
+            kernels.unpackWords(packedLines, plainLines);
+        }
         MemorySegment.copy(
                 packed, getGroupOffset(groupCount, bitCount), plain, getTailOffset(), plainBytes - getTailOffset());
     }
@@ -233,41 +239,6 @@ public record BitPacking(BlockHeader header, int headBytes, int width, int group
                 bits |= packed.get(Layouts.BYTE, offset + LINE_BYTES) << Byte.SIZE;
             }
             target.set(Layouts.BYTE, index, (byte) (parameter + ((bits >>> shift) & ((1 << bitCount) - 1))));
-        }
-    }
-
-    private void unpackGroups(MemorySegment packed, int bitCount, long parameter, MemorySegment plain) {
-        int laneBitCount = getLaneBitCount();
-        Objects.checkFromIndexSize(
-                0, (long) groupCount * bitCount * LINE_BYTES, packed.isNative() ? packed.byteSize() : 0);
-        Objects.checkFromIndexSize(
-                0, (long) groupCount * laneBitCount * LINE_BYTES, plain.isNative() ? plain.byteSize() : 0);
-        long factor = getFactor(parameter);
-        long base = getBase(parameter);
-        long signBits = getSignBits();
-        long laneOnes = getLaneOnes();
-        long mask = laneOnes * ((1L << bitCount) - 1);
-        long source = packed.address();
-        long target = plain.address();
-        int shift = 0;
-        for (int lineIndex = 0; lineIndex < groupCount * laneBitCount; lineIndex++, target += LINE_BYTES) {
-            int lowBitCount = laneBitCount - shift;
-            if (lowBitCount >= bitCount) {
-                for (int offset = 0; offset < LINE_BYTES; offset += Long.BYTES) {
-                    long word = (NativeMemory.getLong(source + offset) >>> shift) & mask;
-                    NativeMemory.putLong(target + offset, (word * factor + base) ^ signBits);
-                }
-            } else {
-                long lowMask = laneOnes * ((1L << lowBitCount) - 1);
-                long highMask = mask & ~lowMask;
-                for (int offset = 0; offset < LINE_BYTES; offset += Long.BYTES) {
-                    long word = ((NativeMemory.getLong(source + offset) >>> shift) & lowMask)
-                            | ((NativeMemory.getLong(source + LINE_BYTES + offset) << lowBitCount) & highMask);
-                    NativeMemory.putLong(target + offset, (word * factor + base) ^ signBits);
-                }
-            }
-            source += lowBitCount <= bitCount ? LINE_BYTES : 0;
-            shift = (shift + bitCount) & (laneBitCount - 1);
         }
     }
 }

@@ -2,11 +2,13 @@ package io.livemirror.core.encoding;
 
 import static io.livemirror.core.encoding.EncodedColumn.BLOCK_ROW_COUNT;
 
+import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.LongRange;
 import io.livemirror.core.vector.LongVector;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,14 +54,17 @@ public final class KernelWarmup {
         }
         blocks.add(warmup.createDictionaryBlock(4));
         blocks.add(warmup.createDictionaryBlock(1000));
+        MemorySegment lines = NativeMemory.getSegment(NativeMemory.allocateBytes(BLOCK_ROW_COUNT), BLOCK_ROW_COUNT);
         for (int round = 0; round < ROUND_COUNT; round++) {
+            new UnpackKernels(1 + round % 7, Byte.SIZE, 1, 1, 0, 0).unpackVectors(lines, lines);
             blocks.forEach(warmup::scanBlock);
             LockSupport.parkNanos(PAUSE_NANOS);
         }
+        NativeMemory.freeBytes(lines.address());
     }
 
     /** Without C2 the kernels never become fast, and every round would run at their slow speed. */
-    private static boolean hasOptimizingCompiler() {
+    static boolean hasOptimizingCompiler() {
         return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .noneMatch(argument -> argument.matches("-XX:TieredStopAtLevel=[0-3]"));
     }
