@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -44,7 +45,9 @@ final class SenderLoop implements SenderNetwork {
     private @Nullable String incarnationId;
     private DescribedHistory history = DescribedHistory.EMPTY;
     private volatile int clusterNumber;
-    private volatile boolean hasFeatureLevel2;
+    /** The highest level that a node of the cluster has reported. */
+    private final AtomicInteger featureLevel = new AtomicInteger();
+
     private String lastConnectionError = "no leader";
 
     SenderLoop(EventLoop eventLoop, Connector connector) {
@@ -102,7 +105,7 @@ final class SenderLoop implements SenderNetwork {
         if (!matchCluster(directory)) {
             clusterNumber = clusterNumber + 1;
             history = DescribedHistory.EMPTY;
-            hasFeatureLevel2 = false;
+            featureLevel.set(0);
             incarnationId = directory.incarnationId();
         }
     }
@@ -121,13 +124,11 @@ final class SenderLoop implements SenderNetwork {
     void applyDirectory(IngestMessage.Directory directory) {
         advertisedAddresses.putAll(directory.addresses());
         connector.addServers(directory.addresses().values());
-        if (directory.featureLevel() >= 2) {
-            hasFeatureLevel2 = true;
-        }
+        featureLevel.accumulateAndGet(directory.featureLevel(), Math::max);
     }
 
-    boolean hasFeatureLevel2() {
-        return hasFeatureLevel2;
+    int getFeatureLevel() {
+        return featureLevel.get();
     }
 
     void addReachedAddress(int nodeId, String address) {

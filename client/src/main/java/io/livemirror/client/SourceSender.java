@@ -91,8 +91,8 @@ final class SourceSender implements EpochSender.Listener {
         return new SourceSender(this);
     }
 
-    boolean hasFeatureLevel2() {
-        return loop.hasFeatureLevel2();
+    int getFeatureLevel() {
+        return loop.getFeatureLevel();
     }
 
     long getSavedSequence() {

@@ -16,7 +16,7 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
     private long acceptedMicros = Long.MIN_VALUE;
 
     SourceWriter(SourceSender sender) {
-        super(sender.getSavedSequence(), sender::enqueueBatch);
+        super(sender.getSavedSequence(), sender::getFeatureLevel, sender::enqueueBatch);
         this.sender = sender;
     }
 
@@ -71,11 +71,6 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
             acceptedMicros = sender.estimateClusterMicros() + BatchHeader.MAX_FUTURE_MICROS * 9 / 10;
         }
         return timestampMicros > acceptedMicros;
-    }
-
-    @Override
-    protected boolean mayOmitKeyColumns() {
-        return sender.hasFeatureLevel2();
     }
 
     @Override

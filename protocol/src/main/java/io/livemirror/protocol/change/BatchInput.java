@@ -4,6 +4,7 @@ import static io.livemirror.protocol.change.BatchOutput.LONG_VIEW;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.memory.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Exception;
@@ -16,9 +17,11 @@ final class BatchInput {
     private static final LZ4SafeDecompressor DECOMPRESSOR =
             LZ4Factory.fastestInstance().safeDecompressor();
 
+    private static final long CHECKSUM_MASK = (1L << (5 * Byte.SIZE)) - 1;
     private static final long[] NO_LONGS = {};
 
     private final byte[] bytes;
+    private final int batchStart;
     private final int limit;
     private @Nullable DecodeArrays reusedArrays;
     private long[] scratch = {};
@@ -35,11 +38,28 @@ final class BatchInput {
             bytes = new byte[buffer.remaining()];
             buffer.get(buffer.position(), bytes);
         }
+        batchStart = position;
         limit = position + buffer.remaining() - BatchOutput.PADDING_BYTES;
     }
 
     static LivemirrorException createMalformed(String cause) {
         return new LivemirrorException(SqlState.PROTOCOL_VIOLATION, "malformed change batch: " + cause);
+    }
+
+    static int checkLength(long length) {
+        if (length < 0 || length > ChangeBatchCodec.MAX_BATCH_BYTES) {
+            throw createMalformed("a value has length %d".formatted(length));
+        }
+        return (int) length;
+    }
+
+    /** Returns the array to which {@link #advance} refers. It has 8 bytes after any position of the batch. */
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    int readByte() {
+        return bytes[advance(1)] & 0xFF;
     }
 
     long readUnsigned() {
@@ -110,7 +130,7 @@ final class BatchInput {
         return values;
     }
 
-    private long[] allocateLongs(int count) {
+    long[] allocateLongs(int count) {
         return reusedArrays == null ? new long[count] : reusedArrays.acquireLongs(count);
     }
 
@@ -118,12 +138,28 @@ final class BatchInput {
         return reusedArrays == null ? new int[count] : reusedArrays.acquireInts(count);
     }
 
-    private long[] unpackValues(int count, long[] values) {
+    /** Returns an array for the strings of a column, and counts them against the declared size. */
+    byte[] allocateColumnBytes(long byteCount) {
+        chargeAllocation(byteCount);
+        return allocatePaddedBytes((int) byteCount);
+    }
+
+    /** Returns an array that {@link ByteArrays#copyPadded} can fill with {@code byteCount} bytes. */
+    byte[] allocatePaddedBytes(int byteCount) {
+        int length = byteCount + ByteArrays.COPY_PADDING;
+        return reusedArrays == null ? new byte[length] : reusedArrays.acquireBytes(length);
+    }
+
+    /** Reads what {@link BatchOutput#writePacked} wrote into {@code values}, and returns them. */
+    long[] unpackValues(int count, long[] values) {
         if (count == 0) {
             return values;
         }
         long minimum = readSigned();
-        int bitWidth = readBounded("bitWidth", Long.SIZE);
+        return unpackBits(count, minimum, readBounded("bitWidth", Long.SIZE), values);
+    }
+
+    long[] unpackBits(int count, long minimum, int bitWidth, long[] values) {
         if (bitWidth == 0) {
             Arrays.fill(values, 0, count, minimum);
             return values;
@@ -166,6 +202,15 @@ final class BatchInput {
         }
     }
 
+    /** Throws unless the padding starts with the checksum of the other bytes, or 0 for a version without one. */
+    void checkPadding(boolean hasChecksum) {
+        long expected = hasChecksum ? ChangeBatchCodec.computeChecksum(bytes, batchStart, limit) : 0;
+        long actual = (long) LONG_VIEW.get(bytes, limit) & CHECKSUM_MASK;
+        if (actual != expected) {
+            throw createMalformed("its checksum is %x instead of %x".formatted(actual, expected));
+        }
+    }
+
     void checkEnd() {
         if (position != limit) {
             throw createMalformed("%d bytes follow its last table".formatted(limit - position));
@@ -177,7 +222,7 @@ final class BatchInput {
         allocationBudget = 2L * decodedBytes + Long.BYTES;
     }
 
-    private void chargeAllocation(long byteCount) {
+    void chargeAllocation(long byteCount) {
         allocationBudget -= byteCount;
         if (allocationBudget < 0) {
             throw createMalformed("it decodes to more bytes than it declares");
@@ -185,7 +230,7 @@ final class BatchInput {
     }
 
     /** Returns the position of the next {@code byteCount} bytes, and moves past them. */
-    private int advance(int byteCount) {
+    int advance(int byteCount) {
         if (byteCount > limit - position) {
             throw createMalformed("it is truncated");
         }

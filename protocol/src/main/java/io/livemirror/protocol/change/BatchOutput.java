@@ -12,7 +12,7 @@ final class BatchOutput {
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     /** The widest packed value that one unaligned 8-byte load always contains. Wider values take 64 bits. */
     static final int MAX_UNALIGNED_BIT_WIDTH = 56;
-    /** A batch ends with this many zero bytes, so that an 8-byte load of its last value stays in bounds. */
+    /** A batch ends with this many bytes, so that an 8-byte load of its last value stays in bounds. */
     static final int PADDING_BYTES = Long.BYTES;
 
     private static final int MIN_COMPRESSED_INPUT_BYTES = 96;
@@ -47,16 +47,29 @@ final class BatchOutput {
             minimum = Math.min(minimum, values[index]);
             maximum = Math.max(maximum, values[index]);
         }
-        int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
-        bitWidth = bitWidth > MAX_UNALIGNED_BIT_WIDTH ? Long.SIZE : bitWidth;
+        int bitWidth = computeBitWidth(maximum - minimum);
         writeSigned(minimum);
         writeUnsigned(bitWidth);
-        reserve(count * Long.BYTES + Long.BYTES);
+        writeBits(values, 0, count, minimum, bitWidth);
+    }
+
+    /** Returns the width of packed values from 0 to the unsigned {@code range}. */
+    static int computeBitWidth(long range) {
+        int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(range);
+        return bitWidth > MAX_UNALIGNED_BIT_WIDTH ? Long.SIZE : bitWidth;
+    }
+
+    /** Writes each value's distance from {@code minimum} in {@code bitWidth} bits. */
+    void writeBits(long[] values, int from, int to, long minimum, int bitWidth) {
+        if (bitWidth == 0) {
+            return;
+        }
+        reserve((to - from) * Long.BYTES + Long.BYTES);
         byte[] target = bytes;
         int offset = position;
         long word = 0;
         int usedBitCount = 0;
-        for (int index = 0; index < count; index++) {
+        for (int index = from; index < to; index++) {
             long distance = values[index] - minimum;
             word |= distance << usedBitCount;
             usedBitCount += bitWidth;
@@ -71,21 +84,28 @@ final class BatchOutput {
         position = offset + (usedBitCount + 7) / 8;
     }
 
-    /** Writes the LZ4 length and bytes, or 0 and the plain bytes if compression saves less than an eighth. */
-    void writeCompressed(byte[] data, int length) {
+    /** Prepares {@link #writeCompressed}. Returns the LZ4 length, or 0 if compression saves less than an eighth. */
+    int compressBytes(byte[] data, int length) {
         if (length >= MIN_COMPRESSED_INPUT_BYTES) {
             if (compressed.length < COMPRESSOR.maxCompressedLength(length)) {
                 compressed = new byte[COMPRESSOR.maxCompressedLength(length + length / 2)];
             }
             int compressedLength = COMPRESSOR.compress(data, 0, length, compressed, 0);
             if (compressedLength < length - length / 8) {
-                writeUnsigned(compressedLength);
-                writeBytes(compressed, compressedLength);
-                return;
+                return compressedLength;
             }
         }
-        writeUnsigned(0);
-        writeBytes(data, length);
+        return 0;
+    }
+
+    /** Writes {@code compressedLength}, and then the last result of {@link #compressBytes}, or the plain bytes if it is 0. */
+    void writeCompressed(byte[] data, int length, int compressedLength) {
+        writeUnsigned(compressedLength);
+        if (compressedLength == 0) {
+            writeBytes(data, 0, length);
+        } else {
+            writeBytes(compressed, 0, compressedLength);
+        }
     }
 
     /** Returns what was written, padded, and starts over. */
@@ -96,10 +116,27 @@ final class BatchOutput {
         return result;
     }
 
-    private void writeBytes(byte[] data, int length) {
+    void writeBytes(byte[] data, int start, int length) {
         reserve(length);
-        System.arraycopy(data, 0, bytes, position, length);
+        System.arraycopy(data, start, bytes, position, length);
         position += length;
+    }
+
+    void writeByte(int value) {
+        reserve(1);
+        bytes[position++] = (byte) value;
+    }
+
+    /** Returns the position in {@link #getBytes} of {@code byteCount} bytes for the caller to fill. It may overwrite 8 more. */
+    int advance(int byteCount) {
+        reserve(byteCount + Long.BYTES);
+        position += byteCount;
+        return position - byteCount;
+    }
+
+    /** Returns the array, which any later write can replace. */
+    byte[] getBytes() {
+        return bytes;
     }
 
     private void reserve(int byteCount) {

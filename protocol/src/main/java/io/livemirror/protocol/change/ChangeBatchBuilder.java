@@ -6,6 +6,7 @@ import io.livemirror.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -30,9 +31,11 @@ public class ChangeBatchBuilder {
     private static final int MAX_RETAINED_BUFFER_BYTES = 4 * SPLIT_BATCH_BYTES;
 
     private final BatchConsumer consumer;
+    private final IntSupplier featureLevelSupplier;
     private final Int2ObjectHashMap<TableBuffer> tablesById = new Int2ObjectHashMap<>();
     private final List<TableBuffer> changedTables = new ArrayList<>();
     private BatchOutput output = new BatchOutput();
+    private ColumnEncoder encoder = new ColumnEncoder(output);
     private long bufferBytes;
     private long[] commitTimestamps = new long[64];
     private int transactionCount;
@@ -44,8 +47,14 @@ public class ChangeBatchBuilder {
     private boolean hasUnflushedRecords;
     private boolean requiresCurrentDefinitions;
 
-    /** Creates a builder whose heartbeats cover {@code coveredSequence} until a transaction begins. */
+    /** Creates a builder of the newest format, whose heartbeats cover {@code coveredSequence} until a transaction begins. */
     public ChangeBatchBuilder(long coveredSequence, BatchConsumer consumer) {
+        this(coveredSequence, () -> ChangeBatchCodec.TYPED_FEATURE_LEVEL, consumer);
+    }
+
+    /** Like the above, but each batch has a format that the nodes of the supplied feature level read. */
+    public ChangeBatchBuilder(long coveredSequence, IntSupplier featureLevelSupplier, BatchConsumer consumer) {
+        this.featureLevelSupplier = featureLevelSupplier;
         this.consumer = consumer;
         firstSequence = coveredSequence + 1;
     }
@@ -112,7 +121,8 @@ public class ChangeBatchBuilder {
             throw new IllegalArgumentException("key and row have different table definitions");
         }
         TableBuffer table = prepareTable(row.getSchema());
-        if (!finishChange(table, table.appendUpdate(key, row, mayOmitKeyColumns(), transactionCount - 1))) {
+        boolean mayOmitKeyColumns = featureLevelSupplier.getAsInt() >= ChangeBatchCodec.OMITTED_KEYS_FEATURE_LEVEL;
+        if (!finishChange(table, table.appendUpdate(key, row, mayOmitKeyColumns, transactionCount - 1))) {
             update(key, row);
         }
     }
@@ -209,11 +219,6 @@ public class ChangeBatchBuilder {
         return false;
     }
 
-    /** Returns whether every node reads version 3 of a batch, in which an update can keep the stored form of its key. */
-    protected boolean mayOmitKeyColumns() {
-        return false;
-    }
-
     /** Called when a rollback discards a transaction of which a part was emitted. */
     protected void abandonEmittedFragments() {}
 
@@ -279,10 +284,11 @@ public class ChangeBatchBuilder {
         for (TableBuffer table : changedTables) {
             omitsKeyColumns |= table.omitsKeyColumns();
         }
-        ChangeBatchCodec.writeHeader(header, decodedBytes, omitsKeyColumns, output);
+        boolean isTyped = featureLevelSupplier.getAsInt() >= ChangeBatchCodec.TYPED_FEATURE_LEVEL;
+        ChangeBatchCodec.writeHeader(header, decodedBytes, isTyped, omitsKeyColumns, output);
         output.writeUnsigned(requiresCurrentDefinitions ? 1 : 0);
         output.writeUnsigned(changedTables.size());
-        changedTables.forEach(table -> table.drainTo(output));
+        changedTables.forEach(table -> table.drainTo(output, isTyped ? encoder : null, commitTimestamps));
         changedTables.clear();
         if (isInTransaction) {
             fragmentIndex = transactionCount == 1 ? fragmentIndex + 1 : 1;
@@ -297,9 +303,13 @@ public class ChangeBatchBuilder {
         decodedBytes = 0;
         hasUnflushedRecords = false;
         byte[] encodedBatch = output.finish();
+        if (isTyped) {
+            ChangeBatchCodec.writeChecksum(encodedBatch);
+        }
         if (bufferBytes > MAX_RETAINED_BUFFER_BYTES) {
             tablesById.clear();
             output = new BatchOutput();
+            encoder = new ColumnEncoder(output);
             bufferBytes = 0;
         }
         consumer.acceptBatch(header, encodedBatch);

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,20 +21,30 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * batch:  format version, decoded bytes, first sequence, fragment index, flags, [heartbeat], transaction count,
- *         commit timestamps, whether it requires current definitions, table count, tables, 8 zero bytes
+ *         commit timestamps, whether it requires current definitions, table count, tables, CRC-32, 1, 3 unused bytes
  * table:  id, version, change count, operations, transaction index deltas, row columns, key columns, rounded columns
+ * column: id, type OID, type modifier, [encoding and union of states, [null bitmap], [omitted bitmap], present values]
+ * </pre>
+ *
+ * That is version 4; see {@link ColumnEncoding} and {@link RowSelection}. Earlier versions end with 8 zero bytes, and have
+ *
+ * <pre>
  * column: id, type OID, type modifier, union of states, [states], values or lengths, [plain or LZ4 bytes]
  * </pre>
  *
- * A column with omitted rows is sparse: it has values or lengths only for its present rows. Version 1, which old logs hold,
- * lacks the decoded bytes, the requirement, the rounded columns and sparse columns. Only in version 3 may the row of an
- * {@link Operation#UPDATE_KEY} omit key columns, and only such a batch has that version.
+ * Such a column with omitted rows is sparse: it has values or lengths only for its present rows. Version 1, which old logs hold,
+ * lacks the decoded bytes, the requirement, the rounded columns and sparse columns. From version 3, the row of an
+ * {@link Operation#UPDATE_KEY} may omit key columns.
  */
 public final class ChangeBatchCodec {
     public static final int MAX_BATCH_BYTES = 32 << 20;
 
+    static final int OMITTED_KEYS_FEATURE_LEVEL = 2;
+    static final int TYPED_FEATURE_LEVEL = 3;
+
     private static final int FORMAT_VERSION = 2;
     private static final int OMITTED_KEYS_FORMAT_VERSION = 3;
+    private static final int TYPED_FORMAT_VERSION = 4;
     private static final int MAX_ELEMENT_COUNT = 1 << 17;
     private static final int MAX_COLUMN_COUNT = 1600;
     /** The columns that a {@link TableSequence} decodes at a time, besides those of one more table. */
@@ -94,8 +105,25 @@ public final class ChangeBatchCodec {
         return new TableReader(new BatchInput(encoded, arrays), schemas, validates, true);
     }
 
-    static void writeHeader(BatchHeader header, int decodedBytes, boolean omitsKeyColumns, BatchOutput output) {
-        output.writeUnsigned(omitsKeyColumns ? OMITTED_KEYS_FORMAT_VERSION : FORMAT_VERSION);
+    static void writeChecksum(byte[] encoded) {
+        int end = encoded.length - BatchOutput.PADDING_BYTES;
+        BatchOutput.LONG_VIEW.set(encoded, end, computeChecksum(encoded, 0, end));
+    }
+
+    /**
+     * The polynomial must differ from that of the log's digests, CRC-32C: all byte strings of one length that end with their
+     * own CRC have the same CRC. The result is never 0, so validation also refuses a batch whose version number is damaged.
+     */
+    static long computeChecksum(byte[] bytes, int start, int end) {
+        CRC32 checksum = new CRC32();
+        checksum.update(bytes, start, end - start);
+        return (1L << Integer.SIZE) | checksum.getValue();
+    }
+
+    static void writeHeader(
+            BatchHeader header, int decodedBytes, boolean isTyped, boolean omitsKeyColumns, BatchOutput output) {
+        output.writeUnsigned(
+                isTyped ? TYPED_FORMAT_VERSION : omitsKeyColumns ? OMITTED_KEYS_FORMAT_VERSION : FORMAT_VERSION);
         output.writeUnsigned(decodedBytes);
         output.writeUnsigned(header.firstSequence());
         output.writeUnsigned(header.fragmentIndex());
@@ -117,9 +145,9 @@ public final class ChangeBatchCodec {
         if (formatVersion == 1) {
             return -1;
         }
-        if (formatVersion != FORMAT_VERSION && formatVersion != OMITTED_KEYS_FORMAT_VERSION) {
-            throw createMalformed("its format version is %d, not %d or %d"
-                    .formatted(formatVersion, FORMAT_VERSION, OMITTED_KEYS_FORMAT_VERSION));
+        if (formatVersion < FORMAT_VERSION || formatVersion > TYPED_FORMAT_VERSION) {
+            throw createMalformed("its format version is %d, not %d to %d"
+                    .formatted(formatVersion, FORMAT_VERSION, TYPED_FORMAT_VERSION));
         }
         int decodedBytes = input.readBounded("decodedBytes", MAX_BATCH_BYTES);
         input.limitAllocation(decodedBytes);
@@ -168,6 +196,9 @@ public final class ChangeBatchCodec {
             if (isVersion1 && validates) {
                 throw createMalformed("its format version is 1, not " + FORMAT_VERSION);
             }
+            if (validates || formatVersion == TYPED_FORMAT_VERSION) {
+                input.checkPadding(formatVersion == TYPED_FORMAT_VERSION);
+            }
             header = readHeader(input);
             requiresCurrentVersion = !isVersion1 && input.readBounded("requiresCurrentDefinitions", 1) == 1;
             remainingCount = input.readBounded("tableCount", MAX_ELEMENT_COUNT);
@@ -188,7 +219,7 @@ public final class ChangeBatchCodec {
                 }
                 SentTable part = table.readPart(isBounded ? MAX_SEQUENCE_ADDED_BYTES - addedBytes : Long.MAX_VALUE);
                 tables.add(
-                        part.mapChanges(table.schema, tableIds != null, formatVersion == OMITTED_KEYS_FORMAT_VERSION));
+                        part.mapChanges(table.schema, tableIds != null, formatVersion >= OMITTED_KEYS_FORMAT_VERSION));
                 unfinishedTable = table.hasMoreChanges() ? table : null;
                 if (isBounded) {
                     columnCount += table.schema.columns().size();
@@ -212,12 +243,7 @@ public final class ChangeBatchCodec {
         private SentTable.@Nullable Splitter openNextTable() {
             remainingCount--;
             SentTable.Splitter table = readTable(
-                    input,
-                    header.getTransactionCount(),
-                    schemas,
-                    tableIds != null,
-                    formatVersion,
-                    requiresCurrentVersion);
+                    input, header.commitTimestamps(), schemas, tableIds != null, formatVersion, requiresCurrentVersion);
             if (table != null && tableIds != null && !tableIds.add(table.schema.id())) {
                 throw createMalformed("table \"%s\" appears twice".formatted(table.schema.formatName()));
             }
@@ -227,7 +253,7 @@ public final class ChangeBatchCodec {
 
     private static SentTable.@Nullable Splitter readTable(
             BatchInput input,
-            int transactionCount,
+            long[] commitTimestamps,
             SchemaResolver schemas,
             boolean validates,
             long formatVersion,
@@ -236,15 +262,19 @@ public final class ChangeBatchCodec {
         int version = input.readBounded("schemaVersion", Integer.MAX_VALUE);
         int changeCount = input.readBounded("changeCount", MAX_ELEMENT_COUNT);
         byte[] operations = readOperations(input, changeCount);
-        int[] transactionIndexes = readTransactionIndexes(input, changeCount, transactionCount);
+        int[] transactionIndexes = readTransactionIndexes(input, changeCount, commitTimestamps.length);
         int rowCount = 0;
         int keyCount = 0;
         for (byte operation : operations) {
             rowCount += Operation.countRows(operation);
             keyCount += Operation.countKeys(operation);
         }
-        List<SentColumn> sentRows = readColumns(input, rowCount);
-        List<SentColumn> sentKeys = readColumns(input, keyCount);
+        List<SentColumn> sentRows = formatVersion == TYPED_FORMAT_VERSION
+                ? readTypedColumns(input, new RowSelection(operations, transactionIndexes, commitTimestamps, false))
+                : readColumns(input, rowCount);
+        List<SentColumn> sentKeys = formatVersion == TYPED_FORMAT_VERSION
+                ? readTypedColumns(input, new RowSelection(operations, transactionIndexes, commitTimestamps, true))
+                : readColumns(input, keyCount);
         Map<Integer, DataType> roundedTypes = formatVersion == 1 ? Map.of() : readRoundedTypes(input, sentRows);
         if (validates) {
             int[] columnIds = new int[sentRows.size()];
@@ -297,6 +327,10 @@ public final class ChangeBatchCodec {
 
     private static LivemirrorException createInvalidChange(int changeIndex) {
         return createMalformed("change %d has an invalid operation or transaction".formatted(changeIndex));
+    }
+
+    private static List<SentColumn> readTypedColumns(BatchInput input, RowSelection rows) {
+        return new ColumnDecoder(input, rows).readColumns(input.readBounded("columnCount", MAX_COLUMN_COUNT));
     }
 
     private static List<SentColumn> readColumns(BatchInput input, int rowCount) {

@@ -1,7 +1,9 @@
 package io.livemirror.protocol.change;
 
+import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -21,6 +23,8 @@ final class ChangeRowBuffer {
     /** The positions in {@link #columns} of the variable-width ones. */
     private final int[] bytesPositions;
 
+    private final DataType[] storedTypes;
+    private final int[] lz4Backoffs;
     private final byte[][] dataByPosition;
     private final int[] dataLengthByPosition;
     private long[] values;
@@ -36,6 +40,10 @@ final class ChangeRowBuffer {
         bytesPositions = IntStream.range(0, columns.length)
                 .filter(position -> !isLong(columns[position]))
                 .toArray();
+        storedTypes = Arrays.stream(columns)
+                .map(column -> column.type().getStoredType())
+                .toArray(DataType[]::new);
+        lz4Backoffs = new int[columns.length];
         dataByPosition = new byte[columns.length][0];
         dataLengthByPosition = new int[columns.length];
         values = new long[INITIAL_ROW_CAPACITY * columns.length];
@@ -71,12 +79,37 @@ final class ChangeRowBuffer {
         }
     }
 
-    /** Writes the columns and empties the buffer. */
+    /** Writes the columns of version 2 or 3, and empties the buffer. */
     void drainTo(BatchOutput output) {
         output.writeUnsigned(columns.length);
         for (int position = 0; position < columns.length; position++) {
             writeColumn(position, output);
         }
+        clearRows();
+    }
+
+    /** Writes the columns of version 4, and empties the buffer. */
+    void drainTo(BatchOutput output, ColumnEncoder encoder, RowSelection rows) {
+        output.writeUnsigned(columns.length);
+        for (int position = 0; position < columns.length; position++) {
+            writeIdAndType(position, output);
+            if (rowCount == 0) {
+                continue;
+            }
+            ColumnEncoder.Column column =
+                    new ColumnEncoder.Column(storedTypes[position], values, states, position, columns.length);
+            if (isLong(columns[position])) {
+                encoder.writeLongs(column, rows);
+            } else {
+                encoder.writeStrings(
+                        column, rows, dataByPosition[position], dataLengthByPosition[position], lz4Backoffs);
+            }
+        }
+        encoder.writeSharedText();
+        clearRows();
+    }
+
+    private void clearRows() {
         rowCount = 0;
         Arrays.fill(dataLengthByPosition, 0);
     }
@@ -97,8 +130,9 @@ final class ChangeRowBuffer {
         int length = (int) row.values[columnIndex];
         int dataLength = dataLengthByPosition[position];
         byte[] data = dataByPosition[position];
-        if (dataLength + length > data.length) {
-            data = Arrays.copyOf(data, Math.max(dataLength + length, 2 * data.length));
+        int paddedLength = dataLength + length + ByteArrays.COPY_PADDING;
+        if (paddedLength > data.length) {
+            data = Arrays.copyOf(data, Math.max(paddedLength, 2 * data.length));
             growthListener.accept((long) data.length - dataByPosition[position].length);
             dataByPosition[position] = data;
         }
@@ -107,11 +141,15 @@ final class ChangeRowBuffer {
         return length;
     }
 
+    private void writeIdAndType(int position, BatchOutput output) {
+        output.writeUnsigned(columns[position].id());
+        output.writeUnsigned(storedTypes[position].getOid());
+        output.writeSigned(storedTypes[position].getTypeModifier());
+    }
+
     private void writeColumn(int position, BatchOutput output) {
         ColumnSchema column = columns[position];
-        output.writeUnsigned(column.id());
-        output.writeUnsigned(column.type().getStoredType().getOid());
-        output.writeSigned(column.type().getStoredType().getTypeModifier());
+        writeIdAndType(position, output);
         int stateUnion = 0;
         for (int rowIndex = 0, offset = position; rowIndex < rowCount; rowIndex++, offset += columns.length) {
             columnValues[rowIndex] = values[offset];
@@ -130,7 +168,9 @@ final class ChangeRowBuffer {
         }
         output.writePacked(columnValues, isSparse ? removeAbsentValues() : rowCount);
         if (!isLong(column)) {
-            output.writeCompressed(dataByPosition[position], dataLengthByPosition[position]);
+            byte[] data = dataByPosition[position];
+            int length = dataLengthByPosition[position];
+            output.writeCompressed(data, length, output.compressBytes(data, length));
         }
     }
 

@@ -49,15 +49,14 @@ final class ColumnPrechecks {
             return false;
         }
         int maxLength = type.precision() == DataType.UNSPECIFIED ? Integer.MAX_VALUE : type.precision();
-        int byteCount = strings.starts()[rowCount - 1] + strings.lengths()[rowCount - 1];
+        int end = strings.starts()[rowCount - 1] + strings.lengths()[rowCount - 1];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int start = strings.starts()[rowIndex];
-            if (strings.lengths()[rowIndex] > maxLength
-                    || (start < byteCount && isContinuation(strings.data()[start]))) {
+            if (strings.lengths()[rowIndex] > maxLength || (start < end && isContinuation(strings.data()[start]))) {
                 return false;
             }
         }
-        return Utf8.isValidText(strings.data(), 0, byteCount);
+        return Utf8.isValidText(strings.data(), strings.starts()[0], end - strings.starts()[0]);
     }
 
     private static boolean isContinuation(byte value) {

@@ -14,16 +14,17 @@ record SentColumn(int id, DataType type, ColumnVector vector, boolean @Nullable 
     /** In the union of states: only the present rows have a value or a length. */
     static final int SPARSE = 4;
 
+    private static final int MAX_FRACTIONAL_DIGITS = 6;
     private static final int CACHE_SLOT_BITS = 8;
     /** Direct-mapped. A race only repeats a lookup, because the elements are immutable. */
     private static final @Nullable CachedType[] CACHED_TYPES = new CachedType[1 << CACHE_SLOT_BITS];
 
     private record CachedType(long code, DataType type) {}
 
-    /** Reads what {@link ChangeRowBuffer#drainTo} wrote for one column. */
+    /** Reads a column of a version before 4. */
     static SentColumn read(BatchInput input, int rowCount) {
         int id = input.readBounded("columnId", Integer.MAX_VALUE);
-        DataType type = resolveType(input.readBounded("typeOid", Integer.MAX_VALUE), (int) input.readSigned());
+        DataType type = readType(input);
         int stateUnion = input.readBounded("states", ChangeRow.NULL | ChangeRow.OMITTED | SPARSE);
         boolean holdsLongs = type.getPhysicalType() == PhysicalType.LONG;
         long[] values = null;
@@ -52,7 +53,9 @@ record SentColumn(int id, DataType type, ColumnVector vector, boolean @Nullable 
         return omitted != null && omitted[rowIndex];
     }
 
-    private static DataType resolveType(int oid, int typeModifier) {
+    static DataType readType(BatchInput input) {
+        int oid = input.readBounded("typeOid", Integer.MAX_VALUE);
+        int typeModifier = (int) input.readSigned();
         long code = (long) oid << 32 | Integer.toUnsignedLong(typeModifier);
         int slotIndex = (int) ((code * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CACHE_SLOT_BITS));
         CachedType cached = CACHED_TYPES[slotIndex];
@@ -62,6 +65,13 @@ record SentColumn(int id, DataType type, ColumnVector vector, boolean @Nullable 
         DataType type = DataType.findByOid(oid, typeModifier);
         if (type == null) {
             throw createMalformed("typeOid=%d is unknown".formatted(oid));
+        }
+        boolean hasFractionalSeconds = switch (type.getScalarKind()) {
+            case TIME, TIMESTAMP, TIMESTAMPTZ -> true;
+            default -> false;
+        };
+        if (hasFractionalSeconds && type.precision() > MAX_FRACTIONAL_DIGITS) {
+            throw createMalformed("typeOid=%d has typeModifier=%d".formatted(oid, typeModifier));
         }
         CACHED_TYPES[slotIndex] = new CachedType(code, type);
         return type;
@@ -81,12 +91,9 @@ record SentColumn(int id, DataType type, ColumnVector vector, boolean @Nullable 
         int[] lengths = input.allocateInts(rowCount);
         long totalLength = 0;
         for (int index = 0; index < rowCount; index++) {
-            long length = sentLengths[index];
-            if (length < 0 || length > ChangeBatchCodec.MAX_BATCH_BYTES) {
-                throw createMalformed("a value has length %d".formatted(length));
-            }
+            int length = BatchInput.checkLength(sentLengths[index]);
             starts[index] = (int) totalLength;
-            lengths[index] = (int) length;
+            lengths[index] = length;
             totalLength += length;
         }
         return new BytesVector(input.readCompressed(totalLength), starts, lengths, nulls);

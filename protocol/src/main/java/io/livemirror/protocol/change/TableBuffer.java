@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects and encodes the changes of one batch to one table. A change that is refused leaves it unchanged. */
 final class TableBuffer {
@@ -149,8 +150,14 @@ final class TableBuffer {
         }
     }
 
-    /** Writes the table's changes and empties the buffer. */
-    void drainTo(BatchOutput output) {
+    /** Writes the table's changes, in version 4 unless {@code encoder} is null, and empties the buffer. */
+    void drainTo(BatchOutput output, @Nullable ColumnEncoder encoder, long[] commitTimestamps) {
+        byte[] codes = new byte[changeCount];
+        int[] indexes = new int[changeCount];
+        for (int index = 0; index < changeCount; index++) {
+            codes[index] = (byte) operations[index];
+            indexes[index] = (int) transactionIndexes[index];
+        }
         output.writeUnsigned(schema.id());
         output.writeUnsigned(schema.version());
         output.writeUnsigned(changeCount);
@@ -159,8 +166,13 @@ final class TableBuffer {
             transactionIndexes[index] -= transactionIndexes[index - 1];
         }
         output.writePacked(transactionIndexes, changeCount);
-        rows.drainTo(output);
-        keys.drainTo(output);
+        if (encoder == null) {
+            rows.drainTo(output);
+            keys.drainTo(output);
+        } else {
+            rows.drainTo(output, encoder, new RowSelection(codes, indexes, commitTimestamps, false));
+            keys.drainTo(output, encoder, new RowSelection(codes, indexes, commitTimestamps, true));
+        }
         output.writeUnsigned(roundedColumns.cardinality());
         for (int index = roundedColumns.nextSetBit(0); index >= 0; index = roundedColumns.nextSetBit(index + 1)) {
             output.writeUnsigned(index);

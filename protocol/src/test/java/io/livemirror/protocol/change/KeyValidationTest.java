@@ -70,12 +70,8 @@ class KeyValidationTest {
 
     private static byte[] encodeBatch(boolean hasFeatureLevel2, Consumer<ChangeBatchBuilder> changes) {
         List<byte[]> batches = new ArrayList<>();
-        ChangeBatchBuilder builder = new ChangeBatchBuilder(0, (_, encoded) -> batches.add(encoded)) {
-            @Override
-            protected boolean mayOmitKeyColumns() {
-                return hasFeatureLevel2;
-            }
-        };
+        ChangeBatchBuilder builder =
+                new ChangeBatchBuilder(0, () -> hasFeatureLevel2 ? 2 : 1, (_, encoded) -> batches.add(encoded));
         builder.beginTransaction(1, 1);
         changes.accept(builder);
         builder.commit();

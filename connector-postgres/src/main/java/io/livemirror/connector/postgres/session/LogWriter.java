@@ -18,6 +18,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class LogWriter implements IngestListener, AutoCloseable {
     private final IngestStream stream;
     private final Consumer<@Nullable LivemirrorException> endListener;
     private final BooleanSupplier cutOffTest;
+    private final IntSupplier featureLevelSupplier;
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private final Queue<UnsavedBatch> unsavedBatches = new ArrayDeque<>();
     private long unsavedBytes;
@@ -48,7 +50,7 @@ final class LogWriter implements IngestListener, AutoCloseable {
     private volatile SenderPosition position = SenderPosition.NONE;
     private volatile long confirmableLsn;
     private @Nullable ReplicationStream replication;
-    private ChangeBatchBuilder builder = new ChangeBatchBuilder(0, this::appendBatch);
+    private ChangeBatchBuilder builder;
     private Runnable batchGuard = () -> {};
     private long sequence;
     private long timestampMicros;
@@ -59,7 +61,10 @@ final class LogWriter implements IngestListener, AutoCloseable {
             IngestService log,
             int sourceId,
             Consumer<@Nullable LivemirrorException> endListener,
-            BooleanSupplier cutOffTest) {
+            BooleanSupplier cutOffTest,
+            IntSupplier featureLevelSupplier) {
+        this.featureLevelSupplier = featureLevelSupplier;
+        builder = new ChangeBatchBuilder(0, featureLevelSupplier, this::appendBatch);
         this.cutOffTest = cutOffTest;
         this.endListener = endListener;
         stream = log.openStream(sourceId, this);
@@ -166,7 +171,7 @@ final class LogWriter implements IngestListener, AutoCloseable {
     public void onOpened(long savedSequence, long watermarkMicros) {
         sequence = savedSequence;
         timestampMicros = Math.max(watermarkMicros, 1);
-        builder = new ChangeBatchBuilder(savedSequence, this::appendBatch);
+        builder = new ChangeBatchBuilder(savedSequence, featureLevelSupplier, this::appendBatch);
         opened.complete(true);
     }
 

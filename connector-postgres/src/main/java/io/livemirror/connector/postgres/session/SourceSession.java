@@ -63,8 +63,12 @@ public final class SourceSession {
     /** Blocks until the session ends. Returns its failure, or null if it was stopped or this node does not lead. */
     public @Nullable String runSession(BooleanSupplier cutOffTest) throws InterruptedException {
         try (scope) {
-            LogWriter log =
-                    scope.addResource(new LogWriter(context.log(), context.sourceId(), scope::endScope, cutOffTest));
+            LogWriter log = scope.addResource(new LogWriter(
+                    context.log(),
+                    context.sourceId(),
+                    scope::endScope,
+                    cutOffTest,
+                    () -> context.catalogs().getCatalog().features().clusterLevel()));
             if (!log.waitUntilOpened()) {
                 return null;
             }
