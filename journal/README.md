@@ -27,6 +27,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Expression evaluation](decisions/expression-evaluation.md)
 - [The nodes' garbage collector](decisions/garbage-collector.md)
 - [Grouping and TPC-H across nodes](decisions/grouping-across-nodes.md)
+- [Groups and owners](decisions/groups-and-owners.md)
 - [Hash join and runtime filters](decisions/hash-join.md)
 - [Identity, recovery and backup](decisions/identity-and-backup.md)
 - [Recurring work that follows the changes](decisions/incremental-metadata.md)
@@ -73,3 +74,4 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Visibility: a current bitmap and an undo chain](decisions/visibility.md)
 - [Watermark traffic and short queries](decisions/watermark-traffic.md)
 - [Workload generator and oracle](decisions/workload-generator.md)
+- [Writable tables are file lists in the catalog](decisions/writable-tables.md)

@@ -114,6 +114,14 @@ class TableFileTest {
     }
 
     @Test
+    void commitFailsIfItsFileWasDeleted() throws IOException {
+        client.queryRows("BEGIN; INSERT INTO t SELECT generate_series(1, 100000)");
+        objects.delete(objects.list(TableFile.KEY_PREFIX).getFirst());
+        assertThat(client.queryError("COMMIT")).startsWith("40001");
+        assertThat(client.queryRows("TABLE t")).isEmpty();
+    }
+
+    @Test
     void quotaRefusesGrowthOnly() throws IOException {
         String insert = "INSERT INTO t SELECT n * 48271::bigint % 1000003 FROM generate_series(1, 100000) n";
         client.queryRows(insert + "; ALTER SCHEMA livemirror SET (quota = '64kB')");

@@ -15,11 +15,15 @@ import io.livemirror.core.type.Utf8;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes records of COPY's text, CSV or binary format to the values of {@code columns}. Thread-safe. */
 record CopyDecoder(CopyOptions options, TableSchema table, List<ColumnSchema> columns, ZoneId timeZone) {
@@ -49,12 +53,28 @@ record CopyDecoder(CopyOptions options, TableSchema table, List<ColumnSchema> co
         return batches;
     }
 
+    /** Enforces HEADER MATCH. */
+    void checkHeader(byte[] line) {
+        if (!options.matchesHeader()) {
+            return;
+        }
+        List<String> names = new RecordParser(this, line).parseNames();
+        List<String> expectedNames = columns.stream().map(ColumnSchema::name).toList();
+        if (!names.equals(expectedNames)) {
+            throw new LivemirrorException(
+                    SqlState.BAD_COPY_FILE_FORMAT,
+                    "the header line has the columns %s, expected %s".formatted(names, expectedNames));
+        }
+    }
+
     private static final class RecordParser {
         final VectorBuffer[] buffers;
         int columnIndex;
         private final CopyDecoder decoder;
         private final CopyOptions options;
         private final byte[] data;
+        private final byte[] nullText;
+        private final @Nullable CharsetDecoder transcoder;
         private int position;
         private int end;
 
@@ -62,6 +82,10 @@ record CopyDecoder(CopyOptions options, TableSchema table, List<ColumnSchema> co
             this.decoder = decoder;
             this.data = data;
             options = decoder.options;
+            nullText = new String(options.nullText(), StandardCharsets.UTF_8).getBytes(options.charset());
+            transcoder = options.charset().equals(StandardCharsets.UTF_8)
+                    ? null
+                    : options.charset().newDecoder();
             buffers = decoder.columns.stream()
                     .map(column -> new VectorBuffer(column.type()))
                     .toArray(VectorBuffer[]::new);
@@ -82,17 +106,54 @@ record CopyDecoder(CopyOptions options, TableSchema table, List<ColumnSchema> co
                                     .formatted(decoder.columns.get(columnIndex).name()));
                 }
                 int start = position;
-                if (skipNullText()) {
+                if (!options.isUnquotedTextKept()[columnIndex] && skipNullText()) {
                     appendNull();
                 } else {
-                    appendText(
-                            start,
-                            (options.format() == CopyOptions.Format.CSV ? unquoteField() : unescapeField()) - start);
+                    int valueEnd = readField();
+                    boolean isQuotedNull = options.isQuotedTextNull()[columnIndex]
+                            && valueEnd < position
+                            && Arrays.equals(data, start, valueEnd, nullText, 0, nullText.length);
+                    if (isQuotedNull) {
+                        appendNull();
+                    } else {
+                        appendText(start, valueEnd - start);
+                    }
                 }
                 position++;
             }
             if (position <= end) {
                 throw new LivemirrorException(SqlState.BAD_COPY_FILE_FORMAT, "extra data after last expected column");
+            }
+        }
+
+        List<String> parseNames() {
+            List<String> names = new ArrayList<>();
+            for (end = data.length; position <= end; position++) {
+                int start = position;
+                names.add(decodeText(start, readField() - start));
+            }
+            return names;
+        }
+
+        private int readField() {
+            return options.format() == CopyOptions.Format.CSV ? unquoteField() : unescapeField();
+        }
+
+        private String decodeText(int start, int length) {
+            if (transcoder == null) {
+                return Utf8.decodeText(data, start, length);
+            }
+            try {
+                byte[] text = transcoder
+                        .decode(ByteBuffer.wrap(data, start, length))
+                        .toString()
+                        .getBytes(StandardCharsets.UTF_8);
+                return Utf8.decodeText(text, 0, text.length);
+            } catch (CharacterCodingException e) {
+                throw new LivemirrorException(
+                        SqlState.UNTRANSLATABLE_CHARACTER,
+                        "a byte has no character in encoding " + options.charset(),
+                        e);
             }
         }
 
@@ -115,7 +176,7 @@ record CopyDecoder(CopyOptions options, TableSchema table, List<ColumnSchema> co
         }
 
         private boolean skipNullText() {
-            byte[] nullText = options.nullText();
+
             int fieldEnd = position + nullText.length;
             boolean isNull = fieldEnd <= end
                     && (fieldEnd == end || data[fieldEnd] == options.delimiter())
@@ -194,13 +255,13 @@ record CopyDecoder(CopyOptions options, TableSchema table, List<ColumnSchema> co
 
         private void appendText(int start, int length) {
             DataType type = decoder.columns.get(columnIndex).type();
-            if (type.kind() == TypeKind.TEXT && Utf8.isValidText(data, start, length)) {
+            if (type.kind() == TypeKind.TEXT && transcoder == null && Utf8.isValidText(data, start, length)) {
                 buffers[columnIndex].appendBytes(data, start, length);
             } else if (type.getPhysicalType() == PhysicalType.LONG) {
                 buffers[columnIndex].appendLong(
-                        TextFormat.parseLong(type, Utf8.decodeText(data, start, length), decoder.timeZone));
+                        TextFormat.parseLong(type, decodeText(start, length), decoder.timeZone));
             } else {
-                appendBytes(TextFormat.parseBytes(type, Utf8.decodeText(data, start, length), decoder.timeZone));
+                appendBytes(TextFormat.parseBytes(type, decodeText(start, length), decoder.timeZone));
             }
         }
 

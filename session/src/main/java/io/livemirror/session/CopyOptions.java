@@ -4,6 +4,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.sql.relation.Relation.Column;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,8 @@ import java.util.Set;
  * The validated options of COPY.
  *
  * @param isAlwaysQuoted by column index, from FORCE_QUOTE
+ * @param isQuotedTextNull by column index, from FORCE_NULL
+ * @param isUnquotedTextKept by column index, from FORCE_NOT_NULL
  */
 record CopyOptions(
         Format format,
@@ -22,10 +25,26 @@ record CopyOptions(
         byte quote,
         byte escape,
         byte[] nullText,
-        boolean[] isAlwaysQuoted) {
+        boolean[] isAlwaysQuoted,
+        boolean[] isQuotedTextNull,
+        boolean[] isUnquotedTextKept,
+        boolean matchesHeader,
+        Charset charset) {
+    private static final Set<String> INPUT_OPTION_NAMES = Set.of("force_null", "force_not_null");
+
     enum Format {
         TEXT(Set.of("format", "encoding", "header", "delimiter", "null")),
-        CSV(Set.of("format", "encoding", "header", "delimiter", "null", "quote", "escape", "force_quote")),
+        CSV(Set.of(
+                "format",
+                "encoding",
+                "header",
+                "delimiter",
+                "null",
+                "quote",
+                "escape",
+                "force_quote",
+                "force_null",
+                "force_not_null")),
         BINARY(Set.of("format", "encoding")),
         BATCHES(Set.of("format"));
 
@@ -37,14 +56,27 @@ record CopyOptions(
         }
     }
 
-    static CopyOptions parse(Map<String, String> options, List<Column> columns) {
+    static CopyOptions parse(Map<String, String> options, List<Column> columns, boolean isInput) {
         Format format = parseFormat(options.getOrDefault("format", "text"));
         for (String name : options.keySet()) {
-            if (!format.optionNames.contains(name)) {
-                throw LivemirrorException.createUnsupported("COPY option \"" + name + "\" in format " + format);
+            if (!format.optionNames.contains(name)
+                    || (isInput
+                            ? name.equals("force_quote") || format == Format.BATCHES
+                            : INPUT_OPTION_NAMES.contains(name))) {
+                throw LivemirrorException.createUnsupported(
+                        (isInput ? "COPY FROM" : "COPY TO") + " option \"" + name + "\" in format " + format);
             }
         }
-        if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8|unicode")) {
+        Charset charset = switch (options.getOrDefault("encoding", "utf8")
+                .toLowerCase(Locale.ROOT)
+                .replaceAll("[-_]", "")) {
+            case "utf8", "unicode" -> StandardCharsets.UTF_8;
+            case "latin1", "iso88591" -> StandardCharsets.ISO_8859_1;
+            case "win1252", "windows1252" -> Charset.forName("windows-1252");
+            default -> null;
+        };
+        boolean matchesHeader = isInput && "match".equalsIgnoreCase(options.get("header"));
+        if (charset == null || !(isInput || charset.equals(StandardCharsets.UTF_8))) {
             throw LivemirrorException.createUnsupported("COPY encoding " + options.get("encoding"));
         }
         boolean isCsv = format == Format.CSV;
@@ -61,12 +93,16 @@ record CopyOptions(
         }
         return new CopyOptions(
                 format,
-                Settings.parseBooleanOption("header", options.getOrDefault("header", "false")),
+                matchesHeader || Settings.parseBooleanOption("header", options.getOrDefault("header", "false")),
                 delimiter,
                 quote,
                 escape,
                 nullText.getBytes(StandardCharsets.UTF_8),
-                parseForceQuote(options.getOrDefault("force_quote", ""), columns));
+                parseColumnList(options.getOrDefault("force_quote", ""), columns),
+                parseColumnList(options.getOrDefault("force_null", ""), columns),
+                parseColumnList(options.getOrDefault("force_not_null", ""), columns),
+                matchesHeader,
+                charset);
     }
 
     private static Format parseFormat(String name) {
@@ -84,7 +120,7 @@ record CopyOptions(
         return (byte) text.charAt(0);
     }
 
-    private static boolean[] parseForceQuote(String names, List<Column> columns) {
+    private static boolean[] parseColumnList(String names, List<Column> columns) {
         List<String> quotedNames = names.isEmpty() || names.equals("*") ? List.of() : List.of(names.split(",", -1));
         List<String> columnNames = columns.stream().map(Column::name).toList();
         for (String name : quotedNames) {

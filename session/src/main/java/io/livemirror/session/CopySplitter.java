@@ -50,8 +50,8 @@ final class CopySplitter {
         this.cancellationCheck = cancellationCheck;
     }
 
-    void readChunks(Consumer<Chunk> consumer) {
-        skipHeader();
+    void readChunks(Consumer<byte[]> headerCheck, Consumer<Chunk> consumer) {
+        readHeader(headerCheck);
         int[] bounds = new int[2];
         int recordCount = 0;
         while (true) {
@@ -83,7 +83,7 @@ final class CopySplitter {
         }
     }
 
-    private void skipHeader() {
+    private void readHeader(Consumer<byte[]> headerCheck) {
         if (options.format() == CopyOptions.Format.BINARY) {
             if (!skipPrefix(CopyEncoder.BINARY_HEADER)) {
                 throw createFormatError("COPY file signature not recognized");
@@ -92,7 +92,9 @@ final class CopySplitter {
         }
         skipPrefix(BYTE_ORDER_MARK);
         if (options.hasHeader()) {
-            readLine();
+            int start = position;
+            int end = readLine();
+            headerCheck.accept(Arrays.copyOfRange(data, start, Math.max(start, end)));
             lineNumber++;
         }
     }

@@ -8,19 +8,25 @@ import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.cluster.query.QueryResult;
 import io.livemirror.cluster.query.SnapshotOptions;
 import io.livemirror.cluster.query.StatementRestartException;
+import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.relation.CatalogLookup;
+import io.livemirror.definition.relation.Constants;
 import io.livemirror.definition.relation.KnownEnums;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.security.Privileges;
 import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Settings;
+import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Literals;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.sql.ast.ParsedStatement;
 import io.livemirror.sql.ast.SessionStatement;
@@ -124,6 +130,37 @@ final class QueryRunner {
                     .ifPresent(micros -> snapshots.recordSnapshot(micros, plan.committedCatalog, options));
             return new Execution(plan, rows);
         });
+    }
+
+    /**
+     * Evaluates a VALUES list of constants and parameters on the session's thread, which saves a batch of inserts two thread switches
+     * per row. Returns null for any other query, or if it must choose the transaction's snapshot.
+     */
+    @Nullable
+    Execution tryEvaluateValues(PreparedStatement statement, List<Literal> parameters) {
+        Plan plan = planStatement(statement);
+        Transaction transaction = state.transaction;
+        if (!(plan.query.plan() instanceof PlanNode.Values values)
+                || !plan.query.reads().isEmpty()
+                || (transaction.usesOneSnapshot() && !transaction.tables.hasSnapshot())
+                || PlanRewriter.containsExpression(
+                        values,
+                        node -> !(node instanceof Literal
+                                || node instanceof Expression.Parameter
+                                || node instanceof Expression.Cast))) {
+            return null;
+        }
+        StatementContext context = new StatementContext(state, plan.catalog, parameters);
+        BatchBuilder rows = new BatchBuilder(values.types(), values.rows().size());
+        for (List<Expression> row : values.rows()) {
+            for (int index = 0; index < row.size(); index++) {
+                rows.getColumn(index)
+                        .appendValue(Literals.toVector(Constants.evaluateExpression(row.get(index), context), 1), 0);
+            }
+            rows.finishRow();
+        }
+        transaction.acquireSnapshot(plan.committedCatalog);
+        return new Execution(plan, RowSource.ofBatch(rows.build(), OptionalLong.empty()));
     }
 
     RowSource explainQuery(PreparedStatement statement, List<Literal> parameters, boolean analyze) {

@@ -43,7 +43,11 @@ final class RowSource implements AutoCloseable {
             Object[] values = rows.stream().map(row -> row.get(index)).toArray();
             columns[columnIndex] = Values.createVector(DataType.TEXT, values, values.length);
         }
-        Queue<Batch> batches = new ArrayDeque<>(List.of(new Batch(columns, rows.size())));
+        return ofBatch(new Batch(columns, rows.size()), snapshotMicros);
+    }
+
+    static RowSource ofBatch(Batch batch, OptionalLong snapshotMicros) {
+        Queue<Batch> batches = new ArrayDeque<>(List.of(batch));
         return new RowSource(_ -> batches.poll(), snapshotMicros, () -> {});
     }
 

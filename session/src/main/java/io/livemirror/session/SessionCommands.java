@@ -178,7 +178,7 @@ final class SessionCommands {
 
     private String discardState(DiscardTarget target) {
         if (target == DiscardTarget.ALL) {
-            if (transaction.isExplicit()) {
+            if (transaction.isExplicit() || transaction.getDefinitions() != null) {
                 throw new LivemirrorException(
                         SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
             }

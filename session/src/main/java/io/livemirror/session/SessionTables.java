@@ -8,6 +8,8 @@ import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.cluster.workspace.FileLease;
 import io.livemirror.cluster.workspace.MergePolicy;
 import io.livemirror.cluster.workspace.TableFileWriter;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.system.SqlEnvironment;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +122,16 @@ final class SessionTables implements AutoCloseable {
      * Returns the edit that must follow the transaction's changes.
      */
     Consumer<CatalogEditor> prepareCommit(PendingDefinitions pending) {
+        if (!pending.changesRows()) {
+            return _ -> {};
+        }
+        Set<String> earlierKeys = pending.catalog().getWorkspaces().getPersistentTables().values().stream()
+                .flatMap(table -> table.files().stream())
+                .filter(file -> file.content() == null)
+                .map(TableFile::key)
+                .collect(Collectors.toCollection(HashSet::new));
+        pending.base().getWorkspaces().listFileKeys().forEach(earlierKeys::remove);
+        environment.tableFiles().requireFiles(earlierKeys);
         Map<String, UnaryOperator<WritableTable>> mergesByStorageId = new HashMap<>();
         Set<String> uploadedKeys = new HashSet<>();
         for (WritableTable table :
@@ -142,6 +155,11 @@ final class SessionTables implements AutoCloseable {
             }
         }
         return editor -> {
+            if (!editor.getCatalog().nodes().containsKey(environment.transport().getLocalNodeId())) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "this node has left the cluster, which may delete its files; connect to another node");
+            }
             for (WritableTable table :
                     editor.getCatalog().getWorkspaces().getPersistentTables().values()) {
                 UnaryOperator<WritableTable> merge = mergesByStorageId.get(table.storageId());

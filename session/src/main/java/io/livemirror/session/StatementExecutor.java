@@ -205,7 +205,7 @@ final class StatementExecutor {
     private String runCopy(Portal portal, Statement.CopyTo copy) {
         List<Column> columns = queries.describeSelect(portal.statement);
         CopyEncoder encoder = new CopyEncoder(
-                CopyOptions.parse(copy.options(), columns), columns, state.getTimeZone(), state.receiver);
+                CopyOptions.parse(copy.options(), columns, false), columns, state.getTimeZone(), state.receiver);
         try (RowSource rows = queries.startQuery(portal.statement, portal.parameters, columns)) {
             state.reportSnapshot(rows.getSnapshotMicros(), true);
             encoder.writeHeader();

@@ -13,11 +13,17 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.ddl.RowChange;
+import io.livemirror.definition.relation.Constants;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Literals;
 import io.livemirror.sql.ast.WriteStatement.ActionKind;
+import io.livemirror.sql.binder.ConstantBinder;
 import io.livemirror.sql.binder.WriteQueries;
+import io.livemirror.sql.parser.SqlParser;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -96,7 +102,7 @@ final class TableWrite implements AutoCloseable {
     /** Inserts the rows that {@code rows} returns on another thread. */
     void insertLazily(List<ColumnSchema> columns, int rowCount, long byteCount, Supplier<List<Batch>> rows) {
         changedRowCount += rowCount;
-        writer.submitRows(columns, byteCount, rows);
+        submitRows(columns, byteCount, rows);
     }
 
     /** Applies the result of a {@link WriteQueries} query. A second action on a row is an error in MERGE, and is otherwise skipped. */
@@ -224,9 +230,32 @@ final class TableWrite implements AutoCloseable {
     private void flushRows(List<ColumnSchema> columns) {
         List<Batch> batches = bufferedBatches;
         if (!batches.isEmpty()) {
-            writer.submitRows(columns, bufferedBytes, () -> batches);
+            submitRows(columns, bufferedBytes, () -> batches);
             bufferedBatches = new ArrayList<>();
             bufferedBytes = 0;
         }
+    }
+
+    /** A file needs no column for a constant default, but stores the value of any other. */
+    private void submitRows(List<ColumnSchema> columns, long byteCount, Supplier<List<Batch>> rows) {
+        List<ColumnSchema> storedColumns = new ArrayList<>(columns);
+        List<Literal> defaults = new ArrayList<>();
+        for (ColumnSchema column : table.getSchema().columns()) {
+            String sql = table.defaultExpressions().get(column.id());
+            if (sql != null && !columns.contains(column)) {
+                storedColumns.add(column);
+                defaults.add(Constants.evaluateExpression(
+                        ConstantBinder.bindConstant(SqlParser.parseDefault(sql), column.type()),
+                        new StatementContext(state, state.transaction.getQueryCatalog(), List.of())));
+            }
+        }
+        writer.submitRows(
+                storedColumns,
+                byteCount,
+                () -> rows.get().stream()
+                        .map(batch -> batch.appendColumns(defaults.stream()
+                                .map(value -> Literals.toVector(value, batch.rowCount()))
+                                .toArray(ColumnVector[]::new)))
+                        .toList());
     }
 }

@@ -14,6 +14,7 @@ import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.ddl.DefinitionCompiler;
 import io.livemirror.definition.ddl.RowChange;
 import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.ParsedStatement;
@@ -150,10 +151,7 @@ final class WriteExecutor {
     private long applyQuery(Portal portal, WriteStatement statement) {
         BoundWrite bound = bindWrite(getText(portal), statement);
         TableWrite.requirePermission(state, loadCatalog(), bound.table, bound.privileges);
-        QueryRunner.Execution execution = (statement instanceof WriteStatement.Refresh
-                        ? new QueryRunner(state, false)
-                        : queries)
-                .startExecution(prepareQuery(portal, bound.query), portal.parameters, null);
+        QueryRunner.Execution execution = startQuery(statement, prepareQuery(portal, bound.query), portal.parameters);
         try (RowSource rows = execution.rows();
                 TableWrite write = new TableWrite(state, execution.plan().catalog(), bound.table, bound.privileges)) {
             state.reportSnapshot(rows.getSnapshotMicros(), true);
@@ -162,7 +160,7 @@ final class WriteExecutor {
                 case WriteStatement.Insert insert ->
                     write.insertRows(
                             rows,
-                            new WriteQueries(schema)
+                            createTranslator(bound.table)
                                     .resolveColumns(insert.columnNames())
                                     .subList(
                                             0,
@@ -177,17 +175,26 @@ final class WriteExecutor {
         }
     }
 
+    private QueryRunner.Execution startQuery(
+            WriteStatement statement, PreparedStatement query, List<Literal> parameters) {
+        if (statement instanceof WriteStatement.Refresh) {
+            return new QueryRunner(state, false).startExecution(query, parameters, null);
+        }
+        QueryRunner.Execution evaluated = (statement instanceof WriteStatement.Insert insert && insert.query() == null)
+                ? queries.tryEvaluateValues(query, parameters)
+                : null;
+        return evaluated != null ? evaluated : queries.startExecution(query, parameters, null);
+    }
+
     private long copyRows(WriteStatement.CopyFrom copy) {
         WritableTable table = resolvePlainTable(copy.table());
-        List<ColumnSchema> columns = new WriteQueries(table.getSchema()).resolveColumns(copy.columnNames());
+        List<ColumnSchema> columns = createTranslator(table).resolveColumns(copy.columnNames());
         CopyOptions options = CopyOptions.parse(
                 copy.options(),
                 columns.stream()
                         .map(column -> new Column(column.name(), column.type()))
-                        .toList());
-        if (options.format() == CopyOptions.Format.BATCHES || copy.options().containsKey("force_quote")) {
-            throw LivemirrorException.createUnsupported("COPY FROM with FORCE_QUOTE or in format BATCHES");
-        }
+                        .toList(),
+                true);
         CopyDecoder decoder = new CopyDecoder(options, table.getSchema(), columns, state.getTimeZone());
         try (TableWrite write = openWrite(table, Set.of(Privilege.INSERT))) {
             CopySplitter splitter = new CopySplitter(
@@ -196,8 +203,10 @@ final class WriteExecutor {
                     write.getTargetInputBytes(),
                     state.receiver.startCopyInput(options.format() == CopyOptions.Format.BINARY, columns.size()),
                     state.activity::throwIfCancelled);
-            splitter.readChunks(chunk -> write.insertLazily(
-                    columns, chunk.recordCount(), chunk.estimatedBytes(), () -> decoder.decodeChunk(chunk)));
+            splitter.readChunks(
+                    decoder::checkHeader,
+                    chunk -> write.insertLazily(
+                            columns, chunk.recordCount(), chunk.estimatedBytes(), () -> decoder.decodeChunk(chunk)));
             return write.finishWrite();
         }
     }
@@ -267,7 +276,7 @@ final class WriteExecutor {
         TableSchema schema = table.getSchema();
         String cacheKey = text + '\0' + table.storageId() + '\0' + schema;
         return new BoundWrite(
-                table, privileges, new ParsedStatement(translation.apply(new WriteQueries(schema)), cacheKey));
+                table, privileges, new ParsedStatement(translation.apply(createTranslator(table)), cacheKey));
     }
 
     private WritableTable resolvePlainTable(QualifiedName name) {
@@ -318,6 +327,10 @@ final class WriteExecutor {
         return state.transaction.getDefinitions() == null
                 ? committed
                 : state.transaction.rebaseDefinitions(committed).catalog();
+    }
+
+    private static WriteQueries createTranslator(WritableTable table) {
+        return new WriteQueries(table.getSchema(), table.defaultExpressions());
     }
 
     private static String getText(Portal portal) {

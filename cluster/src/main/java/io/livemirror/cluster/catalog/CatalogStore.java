@@ -132,8 +132,39 @@ public final class CatalogStore {
                 return newest;
             }
             if (newest == null) {
-                return readNewest(null);
+                Catalog probed = probeNewest(next);
+                return probed != null ? probed : readNewest(null);
             }
+        }
+    }
+
+    /**
+     * Finds the last of the consecutive versions from {@code storedVersion} by an exponential search, because a listing grows with
+     * every commit. Returns null if that version is a tombstone or unreadable.
+     */
+    private @Nullable Catalog probeNewest(long storedVersion) throws IOException {
+        long version = storedVersion;
+        for (long step = 1; ; ) {
+            if (hasVersion(version + step)) {
+                version += step;
+                step *= 2;
+            } else if (step > 1) {
+                step /= 2;
+            } else {
+                Catalog catalog = findCatalog(version);
+                if (catalog != null || !hasVersion(version + 1)) {
+                    return catalog;
+                }
+            }
+        }
+    }
+
+    private boolean hasVersion(long version) throws IOException {
+        try {
+            var _ = objectStore.get(formatKey(version));
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 

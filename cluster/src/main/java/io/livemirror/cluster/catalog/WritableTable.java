@@ -2,16 +2,23 @@ package io.livemirror.cluster.catalog;
 
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
  * A table that SQL statements write. No source's log knows it.
  *
  * @param storageId identifies the table from its creation, whereas its id can change until that commits
+ * @param defaultExpressions by column id, the defaults that each statement evaluates
  * @param viewId the hidden view that has the query of a materialized view, or 0
  */
 public record WritableTable(
-        String storageId, TableDefinition definition, List<Index> indexes, int viewId, List<TableFile> files) {
+        String storageId,
+        TableDefinition definition,
+        Map<Integer, String> defaultExpressions,
+        List<Index> indexes,
+        int viewId,
+        List<TableFile> files) {
     public static final String TEMPORARY_SCHEMA_NAME = "pg_temp";
 
     /** The schema of the hidden views. */
@@ -24,6 +31,7 @@ public record WritableTable(
     public record Index(String name, List<Integer> columnIds, boolean isUnique) {}
 
     public WritableTable {
+        defaultExpressions = Map.copyOf(defaultExpressions);
         indexes = List.copyOf(indexes);
         files = List.copyOf(files);
     }
@@ -70,6 +78,7 @@ public record WritableTable(
         return new WritableTable(
                 storageId,
                 newDefinition,
+                defaultExpressions,
                 indexes.stream()
                         .filter(index -> index.columnIds.stream()
                                 .allMatch(id -> newDefinition.schema().findColumnIndex(id) >= 0))
@@ -79,10 +88,10 @@ public record WritableTable(
     }
 
     public WritableTable withIndexes(List<Index> newIndexes) {
-        return new WritableTable(storageId, definition, newIndexes, viewId, files);
+        return new WritableTable(storageId, definition, defaultExpressions, newIndexes, viewId, files);
     }
 
     public WritableTable withFiles(List<TableFile> newFiles) {
-        return new WritableTable(storageId, definition, indexes, viewId, newFiles);
+        return new WritableTable(storageId, definition, defaultExpressions, indexes, viewId, newFiles);
     }
 }

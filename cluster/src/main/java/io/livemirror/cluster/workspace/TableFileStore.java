@@ -66,6 +66,20 @@ public final class TableFileStore implements AutoCloseable {
         return new TablePin(openFiles, table.files());
     }
 
+    /** Fails if one of this node's uncommitted files is gone. Another process collects them once it has replaced this node. */
+    public void requireFiles(Set<String> keys) {
+        try {
+            if (!keys.isEmpty()
+                    && !Set.copyOf(objectStore.list(formatKeyPrefix(nodeId))).containsAll(keys)) {
+                throw new LivemirrorException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "a file that the transaction has written was deleted; repeat the transaction");
+            }
+        } catch (IOException e) {
+            throw new LivemirrorException(SqlState.IO_ERROR, "cannot list the table files: " + e, e);
+        }
+    }
+
     /** Returns the bounds of an integer column in {@code files}. */
     public ColumnStatistics computeStatistics(List<TableFile> files, ColumnSchema column) {
         ColumnStatistics statistics = ColumnStatistics.EMPTY;

@@ -194,16 +194,20 @@ final class TableStatements {
         }
     }
 
-    ColumnSchema resolveWritableColumn(ColumnDefinition definition) {
-        ColumnSchema column = resolveColumn(definition, true);
-        if (hasComputedDefault(definition, column.type())) {
-            throw LivemirrorException.createUnsupported(
-                    "a serial type or a function in the default of column \"" + column.name() + "\"");
+    /** Returns the SQL of a writable column's default if it is no constant. A statement evaluates it only once. */
+    static @Nullable String findDefaultExpression(ColumnDefinition column, DataType type) {
+        if (!hasComputedDefault(column, type)) {
+            return null;
         }
-        return column;
+        ExpressionNode value = column.defaultValue();
+        if (value == null || ExpressionProperties.isVolatile(ConstantBinder.bindConstant(value, type))) {
+            throw LivemirrorException.createUnsupported(
+                    "a serial type or a volatile function in the default of column \"" + column.name() + "\"");
+        }
+        return column.defaultSql();
     }
 
-    private ColumnSchema resolveColumn(ColumnDefinition column, boolean isNewTable) {
+    ColumnSchema resolveColumn(ColumnDefinition column, boolean isNewTable) {
         DataType serialType = (!isNewTable || column.type().isArray())
                 ? null
                 : SERIAL_TYPES.get(column.type().name());

@@ -17,6 +17,7 @@ import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
 import io.livemirror.sql.ast.DefinitionStatement.AlterColumnType;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
+import io.livemirror.sql.ast.DefinitionStatement.ColumnDefinition;
 import io.livemirror.sql.ast.DefinitionStatement.CreateIndex;
 import io.livemirror.sql.ast.DefinitionStatement.CreateResultTable;
 import io.livemirror.sql.ast.DefinitionStatement.CreateTable;
@@ -32,7 +33,10 @@ import io.livemirror.sql.ast.WriteStatement;
 import io.livemirror.sql.binder.ConstantBinder;
 import io.livemirror.sql.relation.Relation;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -74,9 +78,16 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
             throw LivemirrorException.createUnsupported(
                     "a CHECK constraint, a foreign key or a shard key on a writable table");
         }
-        List<ColumnSchema> columns = create.columns().stream()
-                .map(new TableStatements(searchPath, context)::resolveWritableColumn)
-                .toList();
+        List<ColumnSchema> columns = new ArrayList<>();
+        Map<Integer, String> defaultExpressions = new HashMap<>();
+        for (ColumnDefinition column : create.columns()) {
+            columns.add(new TableStatements(searchPath, context).resolveColumn(column, true));
+            // Column ids count from 1.
+            defaultExpressions.compute(
+                    columns.size(),
+                    (_, _) -> TableStatements.findDefaultExpression(
+                            column, columns.getLast().type()));
+        }
         String storageId = UUID.randomUUID().toString();
         return new CatalogChange("CREATE TABLE", (editor, notices) -> {
             String schemaName = resolveSchema(editor.getCatalog(), searchPath, create.name(), create.isTemporary());
@@ -84,6 +95,7 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
                 WritableTable table = new WritableTable(
                         storageId,
                         defineTable(editor, schemaName, create.name().name(), columns, create.primaryKey()),
+                        defaultExpressions,
                         List.of(),
                         0,
                         List.of());
@@ -127,7 +139,8 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
                                 context);
                         editor.updateAccess(access -> access.withOwner(viewId, AccessControl.getCreatorId(role)));
                     }
-                    editor.putWritableTable(new WritableTable(storageId, definition, List.of(), viewId, List.of()));
+                    editor.putWritableTable(
+                            new WritableTable(storageId, definition, Map.of(), List.of(), viewId, List.of()));
                 });
     }
 

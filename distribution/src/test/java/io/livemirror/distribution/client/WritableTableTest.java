@@ -61,6 +61,19 @@ class WritableTableTest {
     }
 
     @Test
+    void statementEvaluatesAFunctionInADefault() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE n (id int, author text NOT NULL DEFAULT current_user, at timestamptz DEFAULT now(), amount numeric DEFAULT abs(-1.50))
+                ana: BEGIN; INSERT INTO n VALUES (1); INSERT INTO n VALUES (2, DEFAULT), (3, 'x'); INSERT INTO n SELECT generate_series(4, 5000)
+                ana: MERGE INTO n USING (SELECT 1) s ON false WHEN NOT MATCHED THEN INSERT VALUES (0)
+                ana: SELECT author, at = now(), sum(amount) FROM n GROUP BY 1, 2 ORDER BY 1
+                ana: COMMIT
+                ana: UPDATE n SET at = DEFAULT WHERE id = 1
+                ana: SELECT count(DISTINCT at) FROM n
+                """);
+    }
+
+    @Test
     void resultsKeepTheirTypesAndValues() throws Exception {
         servers.compareScript("""
                 ana: CREATE TABLE b AS SELECT n, n % 2 = 0 AS flag, n::int2 AS small, n / 7.0 AS quotient, (n / 4.0)::numeric(9,2) AS fixed, n * 1.50 AS product, n::numeric(30,4) AS wide, n / 3::float4 AS ratio, nullif(n % 5, 0)::text AS _source, md5(n::text) AS digest, md5(n::text)::uuid AS uid, 'x'::char(3) AS padded, date '2020-01-01' + n AS due, n * interval '1 hour' AS span, ARRAY[n, NULL] AS list, jsonb_build_object('n', n) AS document, '10.0.0.1'::inet AS address, NULL AS nothing FROM generate_series(1, 30000) n
@@ -227,30 +240,32 @@ class WritableTableTest {
         servers.compareScript("ana: CREATE TABLE l (id int NOT NULL, note varchar(8), amount numeric(4,1) DEFAULT 3)");
         Map<String, List<String>> inputsByOptions = Map.of(
                 "",
-                        List.of(
-                                "1\ta\\tb\\\\\t1.26\n2\t\\N\t\\N",
-                                "1\t\\101\\x42\\q\t1\r\n2\t\t2\r\n",
-                                "1\ta\t1\n\\.\nignored",
-                                "",
-                                "1\ta\n",
-                                "1\ta\t1\t\n",
-                                "1\ta\t1\n\n",
-                                "1\ta\t1\n2\tb\t2\r\n",
-                                "x\ta\t1",
-                                "1\tfar too long\t1",
-                                "1\ta\t1000",
-                                "\\N\ta\t1",
-                                "1\t\\377\t1",
-                                "1\t\\0\t1",
-                                "1\ta\\\nb\t1"),
+                List.of(
+                        "1\ta\\tb\\\\\t1.26\n2\t\\N\t\\N",
+                        "1\t\\101\\x42\\q\t1\r\n2\t\t2\r\n",
+                        "1\ta\t1\n\\.\nignored",
+                        "",
+                        "1\ta\n",
+                        "1\ta\t1\t\n",
+                        "1\ta\t1\n\n",
+                        "1\ta\t1\n2\tb\t2\r\n",
+                        "x\ta\t1",
+                        "1\tfar too long\t1",
+                        "1\ta\t1000",
+                        "\\N\ta\t1",
+                        "1\t\\377\t1",
+                        "1\t\\0\t1",
+                        "1\ta\\\nb\t1"),
+                "(FORMAT csv, HEADER match, FORCE_NULL (amount), FORCE_NOT_NULL (note), ENCODING 'WIN1252')",
+                List.of("id,\"note\",amount\n1,,\"\"\n2,é,\n", "id,amount,note\n", "id,note,amount\n1,Á,1"),
                 "csv header",
-                        List.of(
-                                "a,b,c\n1,\"x,\"\"\ny\",\n2,\"\",2\n3,,3\n4,é\"a\"b, 4 ",
-                                "a\r1,b,1\r2,c,2\r",
-                                "a\n1,\"open",
-                                "a\n\"\",a,1"),
+                List.of(
+                        "a,b,c\n1,\"x,\"\"\ny\",\n2,\"\",2\n3,,3\n4,é\"a\"b, 4 ",
+                        "a\r1,b,1\r2,c,2\r",
+                        "a\n1,\"open",
+                        "a\n\"\",a,1"),
                 "(FORMAT csv, DELIMITER ';', NULL 'NA', QUOTE '#', ESCAPE '\\')",
-                        List.of("1;#a\\#b\\\\#;NA\n2;#NA#;1\n3;NAB;1"));
+                List.of("1;#a\\#b\\\\#;NA\n2;#NA#;1\n3;NAB;1"));
         for (Map.Entry<String, List<String>> entry : inputsByOptions.entrySet()) {
             for (String input : entry.getValue()) {
                 servers.compareAction("ana", input, connection -> {

@@ -33,7 +33,8 @@ public sealed interface DefinitionStatement extends Statement {
             TypeName type,
             @Nullable String collationName,
             boolean notNull,
-            @Nullable ExpressionNode defaultValue) {}
+            @Nullable ExpressionNode defaultValue,
+            @Nullable String defaultSql) {}
 
     /**
      * CREATE TABLE.

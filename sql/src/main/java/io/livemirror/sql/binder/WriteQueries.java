@@ -17,6 +17,7 @@ import io.livemirror.sql.ast.WriteStatement.Action;
 import io.livemirror.sql.ast.WriteStatement.ActionKind;
 import io.livemirror.sql.ast.WriteStatement.MatchKind;
 import io.livemirror.sql.ast.WriteStatement.MergeClause;
+import io.livemirror.sql.parser.SqlParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Translates a write to {@code table} to the query that computes its effect. That of INSERT returns the new rows. The others return
  * the old row's id, the ordinal of the {@link ActionKind} and, except for DELETE, all columns of the new row.
+ *
+ * @param defaultExpressions by column id, the SQL of the defaults that are no constants
  */
-public record WriteQueries(TableSchema table) {
+public record WriteQueries(TableSchema table, Map<Integer, String> defaultExpressions) {
     public static final int ROW_ID_INDEX = 0;
     public static final int ACTION_INDEX = 1;
     public static final int FIRST_VALUE_INDEX = 2;
@@ -196,10 +199,14 @@ public record WriteQueries(TableSchema table) {
     }
 
     /** A null {@code value} means the column's default. */
-    private static ExpressionNode assignValue(@Nullable ExpressionNode value, ColumnSchema column) {
+    private ExpressionNode assignValue(@Nullable ExpressionNode value, ColumnSchema column) {
         if (value == null
                 || (value instanceof ExpressionNode.ValueKeyword keyword
                         && keyword.keyword().equals(WriteStatement.DEFAULT_KEYWORD))) {
+            String sql = defaultExpressions.get(column.id());
+            if (sql != null) {
+                return assignValue(SqlParser.parseDefault(sql), column);
+            }
             String text = column.defaultText();
             return assignValue(text == null ? NULL : new Constant(ConstantKind.STRING, text, 0), column);
         }

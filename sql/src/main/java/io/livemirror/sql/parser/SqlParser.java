@@ -2,6 +2,7 @@ package io.livemirror.sql.parser;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.ParsedStatement;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Query;
@@ -55,6 +56,11 @@ public final class SqlParser {
             return select;
         }
         throw new LivemirrorException(SqlState.SYNTAX_ERROR, "expected exactly one query: " + sql);
+    }
+
+    /** Parses a stored column default. */
+    public static ExpressionNode parseDefault(String sql) {
+        return new SqlParser(sql).queries.getExpressionParser().parseExpression();
     }
 
     /** Parses a type name such as {@code character varying(20)}. */
@@ -218,9 +224,8 @@ public final class SqlParser {
                 case "csv", "binary" -> options.put("format", name);
                 case "header" -> options.put(name, "true");
                 case "force" -> {
-                    tokens.expect("quote");
                     options.put(
-                            "force_quote",
+                            tokens.accept("not", "null") ? "force_not_null" : "force_" + tokens.readLabel(),
                             tokens.accept("*") ? "*" : String.join(",", tokens.readList(tokens::readIdentifier)));
                 }
                 default -> {

@@ -103,17 +103,20 @@ final class TableDefinitionParser {
         boolean notNull = false;
         String collationName = null;
         ExpressionNode defaultValue = null;
+        String defaultSql = null;
         while (true) {
             if (tokens.accept("not", "null")) {
                 notNull = true;
             } else if (tokens.accept("default")) {
+                Token first = tokens.peekToken();
                 defaultValue = expressions.parseArithmetic();
+                defaultSql = tokens.getTextFrom(first);
             } else if (tokens.isAt("generated")) {
                 throw tokens.createUnsupportedClause("the column clause");
             } else if (tokens.accept("collate")) {
                 collationName = tokens.readQualifiedName().name();
             } else if (!tokens.accept("null") && !parseConstraint(name)) {
-                return new ColumnDefinition(name, type, collationName, notNull, defaultValue);
+                return new ColumnDefinition(name, type, collationName, notNull, defaultValue, defaultSql);
             }
         }
     }

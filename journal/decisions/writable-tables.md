@@ -1,0 +1,40 @@
+# Writable tables are file lists in the catalog
+
+Of 35 statement shapes that modeling tools, pandas and psql send, 21 failed on 0.4.0 (`tools/repro/clients/modeling_statements_fail.py`).
+
+## Options
+
+Only the last was built; the first two were rejected by reading the code.
+
+| Option | Assessment |
+| --- | --- |
+| An internal source per workspace | Reuses replay and distributed scans. But every row would pass through a replicated log and a primary index that mirrored changes need, and the source's watermark would hold every snapshot back. |
+| A registry object per schema | Commits of different schemas would not contend. But a transaction that swaps a table, renames a view and grants on it needs an atomic commit across two objects, and propagation, ambiguous commits and backups would each be written again. |
+| **File lists in the catalog** | One put-if-absent commits rows, DDL and rights. Savepoints, repair and backups already handle it. A row change does not raise `definitionVersion`, so it enters no source's log. |
+
+The price is that all commits of a cluster are serial and rewrite the catalog: 13 ms for a one-row transaction, against PostgreSQL's 0.8 ms.
+Each also leaves an 8-byte tombstone, which a starting node lists. If either matters, move the file lists to an object per table version first.
+
+A temporary table is an entry in the session's private copy of the catalog, so it needs no code path of its own.
+`UPDATE`, `DELETE` and `MERGE` are translated to queries that return row ids, and rewrite the affected files. Scans therefore need no bitmaps.
+The gateway scans these tables, and broadcasts the rows or gathers the other side of a join.
+
+## Development figures
+
+Four cores and a shared disk, one run each.
+
+| Statement | Time |
+| --- | --- |
+| `CREATE TABLE AS`, 105.6 million rows of 4 columns from a mirrored table crossed with a series; 3 nodes, 20,000 changes/s | 25.0 s |
+| The same for all 14 columns of 10.6 million parcels | 6.7 s |
+| Joining that copy with the mirrored table; the mirrored table with itself | 4.7 s; 4.2 s |
+| `\copy` of 10 million CSV rows of 6 columns, 1 node; PostgreSQL 18 with default settings | 2.9 s; 12.3 s |
+| `UPDATE` of one of those rows | 105 ms |
+
+## Mistakes
+
+- Trino reads a table with one query per source, so it would have returned each row of a writable table once per source. That was found by reading its split code, minutes after the merge.
+  Its queries set `as_of_timestamp`, which these tables cannot honor, so the server now refuses that. This also covers released plugins.
+- A node that was two versions behind listed all of `catalog/`, which was harmless while only DDL made versions. It now searches forward.
+- `REFRESH` first required ownership. The comparison with PostgreSQL 18 showed that `GRANT ALL` includes `MAINTAIN`.
+- `MERGE` as one outer join would make `INSERT (id) VALUES (id)` ambiguous, which modeling tools send. It is a union of one branch per kind of match.
