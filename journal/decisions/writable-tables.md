@@ -30,6 +30,7 @@ Four cores and a shared disk, one run each.
 | Joining that copy with the mirrored table; the mirrored table with itself | 4.7 s; 4.2 s |
 | `\copy` of 10 million CSV rows of 6 columns, 1 node; PostgreSQL 18 with default settings | 2.9 s; 12.3 s |
 | `UPDATE` of one of those rows | 105 ms |
+| pandas `to_sql`, 20,000 one-row inserts: through the query scheduler; evaluated on the session's thread; PostgreSQL | 4.1 s; 1.3 s; 0.4 s |
 
 ## Mistakes
 

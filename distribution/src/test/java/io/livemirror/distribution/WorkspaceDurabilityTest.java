@@ -3,12 +3,27 @@ package io.livemirror.distribution;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.workspace.TableFileStore;
+import io.livemirror.cluster.workspace.TableFileWriter;
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
+import io.livemirror.distribution.fixture.TestS3;
+import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.objectstore.S3ObjectStore;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,6 +98,36 @@ class WorkspaceDurabilityTest {
                 .requireSuccess();
         try (TestCluster restored = new TestCluster(restoredDirectory, 1, "1g")) {
             checkRows(restored, backedUpIds);
+        }
+    }
+
+    @Test
+    void anotherNodeReadsFilesFromS3() throws Exception {
+        ColumnSchema column = new ColumnSchema(1, "id", DataType.BIGINT, false, null);
+        TableSchema table = new TableSchema(1, 1, "w", "t", List.of(column), List.of());
+        long memoryBytes = 64 << 20;
+        BufferPool pool = new BufferPool(memoryBytes, () -> memoryBytes);
+        MemoryPool memory = new MemoryPool(memoryBytes, memoryBytes);
+        try (TestS3 s3 = new TestS3();
+                ObjectStore first = new S3ObjectStore(s3.getSettings(), directory.resolve("first"));
+                ObjectStore second = new S3ObjectStore(s3.getSettings(), directory.resolve("second"));
+                TableFileStore firstFiles = new TableFileStore(1, first, pool);
+                TableFileStore secondFiles = new TableFileStore(2, second, pool);
+                TableFileWriter writer =
+                        new TableFileWriter(firstFiles, firstFiles.openLease(), table, memory, _ -> {});
+                TableFileWriter rewriter =
+                        new TableFileWriter(secondFiles, secondFiles.openLease(), table, memory, _ -> {})) {
+            writer.submitRows(
+                    table.columns(),
+                    0,
+                    () -> List.of(new Batch(
+                            new ColumnVector[] {
+                                new LongVector(LongStream.range(0, 500_000).toArray(), null)
+                            },
+                            500_000)));
+            rewriter.submitRewrite(writer.waitForFiles(), BitSet.valueOf(new long[] {1}));
+            assertThat(secondFiles.computeStatistics(rewriter.waitForFiles(), column))
+                    .isEqualTo(new ColumnStatistics(1, 499_999, false));
         }
     }
 

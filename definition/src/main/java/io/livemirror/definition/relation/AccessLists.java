@@ -6,8 +6,10 @@ import io.livemirror.cluster.catalog.Grant;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.sql.pgcatalog.AccessList;
+import io.livemirror.sql.pgcatalog.DatabaseMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +47,20 @@ final class AccessLists {
                                         .map(entry -> createItem(entry.granteeId(), entry.privilege(), null))
                                         .toList())));
         return lists;
+    }
+
+    List<DatabaseMetadata.DefaultAccess> describeDefaults() {
+        record Scope(int creatorId, @Nullable String schemaName) {}
+        Map<Scope, List<AccessList.Item>> itemsByScope = new LinkedHashMap<>();
+        for (AccessControl.DefaultPrivilege entry : catalog.getAccess().defaultPrivileges()) {
+            itemsByScope
+                    .computeIfAbsent(new Scope(entry.creatorId(), entry.schemaName()), _ -> new ArrayList<>())
+                    .add(createItem(entry.granteeId(), entry.privilege(), null));
+        }
+        List<DatabaseMetadata.DefaultAccess> defaults = new ArrayList<>();
+        itemsByScope.forEach((scope, items) -> defaults.add(new DatabaseMetadata.DefaultAccess(
+                scope.schemaName(), new AccessList(getOwnerOid(scope.creatorId()), items))));
+        return defaults;
     }
 
     private void addGrant(int roleId, Grant grant) {

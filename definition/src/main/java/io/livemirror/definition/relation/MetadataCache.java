@@ -78,7 +78,8 @@ public final class MetadataCache {
                         .filter(role -> role.id() != RoleDefinition.PUBLIC_ID)
                         .map(role -> describeRole(catalog, role))
                         .toList(),
-                access.describeSchemas());
+                access.describeSchemas(),
+                access.describeDefaults());
     }
 
     private static RelationMetadata describeTable(Catalog catalog, TableSchema table, AccessLists access) {

@@ -106,6 +106,7 @@ class GroupPrivilegeTest {
                 ana: TABLE reports.w
                 bob: ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC; CREATE VIEW x AS TABLE v
                 ana: TABLE reports.x
+                ana: SELECT defaclrole::regrole::text, defaclnamespace, defaclobjtype, '=r/bob' = ANY (defaclacl::text[]) FROM pg_default_acl
                 ana: DROP VIEW reports.w
                 ana: ALTER VIEW reports.v OWNER TO livemirror
                 ana: SELECT viewname, viewowner FROM pg_views WHERE schemaname = 'reports' ORDER BY 1

@@ -10,6 +10,8 @@ import java.sql.Types;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -233,6 +235,40 @@ class WritableTableTest {
                 bob: DROP TABLE ana.k
                 ana: TABLE k
                 """);
+    }
+
+    @Test
+    void randomHistoryHasTheSameRows() throws Exception {
+        Random random = new Random(Long.getLong("writable.seed", 1));
+        List<String> templates = List.of(
+                "INSERT INTO {t} (id, amount) VALUES ({n}, {n} / 7.0)",
+                "INSERT INTO {t} (id, note) VALUES ({n}, 'x'), (NULL, NULL)",
+                "INSERT INTO {t} (id, amount, note) SELECT n, n * 0.5, nullif(n % 4, 0) || repeat('y', n % 30) FROM generate_series(1, {n}) n",
+                "INSERT INTO {t} (id, amount, note) SELECT id, amount, note FROM {t} WHERE id = {n}",
+                "UPDATE {t} SET amount = amount + extra, extra = id % 100 WHERE id % 50 = {n} % 50",
+                "DELETE FROM {t} WHERE id > {n}",
+                "DELETE FROM {t} a WHERE id % 9 = 0 AND NOT EXISTS (SELECT FROM {t} b WHERE b.id = a.id + {n})",
+                "MERGE INTO {t} a USING (SELECT DISTINCT id + {n} AS id FROM {t}) b ON a.id = b.id WHEN MATCHED AND a.id % 3 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET note = b.id WHEN NOT MATCHED AND id % 5 = 0 THEN INSERT (id) VALUES (id % 5000)",
+                "ALTER TABLE {t} DROP extra, ADD extra int DEFAULT {n}",
+                "ALTER TABLE {t} ALTER extra TYPE numeric(20,2)",
+                "SAVEPOINT s",
+                "ROLLBACK TO s",
+                "COMMIT; BEGIN; SAVEPOINT s",
+                "COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s");
+        servers.compareScript(
+                "ana4: CREATE TABLE shared (id int, amount numeric, note text, extra int); CREATE TEMP TABLE own AS TABLE shared; BEGIN; SAVEPOINT s");
+        for (int index = 0; index < Integer.getInteger("writable.count", 200); index++) {
+            servers.compareStatement(
+                    "ana4",
+                    Pattern.compile("\\{[tn]}")
+                            .matcher(templates.get(random.nextInt(templates.size())))
+                            .replaceAll(match -> match.group().equals("{n}")
+                                    ? Integer.toString(random.nextInt(5000))
+                                    : random.nextBoolean() ? "shared" : "own"));
+            String checksum = "SELECT count(*), sum(id), sum(amount), sum(extra), sum(length(note) * id) FROM ";
+            servers.compareScript("ana4: %1$s own%nana4: %1$s shared".formatted(checksum));
+        }
+        servers.compareScript("ana4: COMMIT\nana2: SELECT count(*), sum(id), sum(amount) FROM shared");
     }
 
     @Test

@@ -52,4 +52,20 @@ class SourcePrivilegeTest extends MirrorTestBase {
         cluster.execute(createStatement);
         assertEqualAfterLoad(shard, "TABLE item");
     }
+
+    @Test
+    void newTableGetsDefaultPrivilegesAndHidesNoWritableTable() throws Exception {
+        cluster.execute(
+                "CREATE ROLE analysts; ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO analysts; CREATE TABLE later AS SELECT 5 AS id");
+        cluster.execute(shard.formatCreateSource());
+        waitUntilEqual(shard, "TABLE item");
+        shard.execute("CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)");
+        waitUntil(
+                () -> assertThatThrownBy(() -> cluster.queryRows("TABLE later")).hasMessageContaining("both named"));
+        cluster.execute("ALTER TABLE later RENAME TO saved");
+        waitUntilEqual(shard, "TABLE later");
+        assertThat(cluster.queryRows("TABLE saved")).containsExactly("5");
+        assertThat(cluster.queryRows("SELECT object_name FROM system.grants WHERE role_name = 'analysts'"))
+                .containsExactlyInAnyOrder("item", "later", "saved");
+    }
 }

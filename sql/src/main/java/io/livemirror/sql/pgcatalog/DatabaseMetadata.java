@@ -39,7 +39,11 @@ public final class DatabaseMetadata {
             List<String> settings,
             List<Long> groupOids) {}
 
+    /** The grants on what the owner of {@code access} creates in a schema, or in all if {@code schemaName} is null. */
+    public record DefaultAccess(@Nullable String schemaName, AccessList access) {}
+
     private final String databaseName;
+    private final List<DefaultAccess> defaultAccess;
     private final Map<String, Long> schemaOids = new LinkedHashMap<>();
     private final List<RelationMetadata> relations;
     private final Map<Long, RelationMetadata> relationsByOid = new HashMap<>();
@@ -55,7 +59,9 @@ public final class DatabaseMetadata {
             List<String> schemaNames,
             List<RelationMetadata> relations,
             List<Role> roles,
-            Map<String, AccessList> schemaAccess) {
+            Map<String, AccessList> schemaAccess,
+            List<DefaultAccess> defaultAccess) {
+        this.defaultAccess = List.copyOf(defaultAccess);
         this.schemaAccess = Map.copyOf(schemaAccess);
         this.databaseName = databaseName;
         this.relations = List.copyOf(relations);
@@ -113,6 +119,10 @@ public final class DatabaseMetadata {
     @Nullable
     List<String> formatAccessList(AccessList access, @Nullable String columnName) {
         return access.formatItems(columnName, getOwner(access).name());
+    }
+
+    List<DefaultAccess> getDefaultAccess() {
+        return defaultAccess;
     }
 
     List<Role> getRoles() {

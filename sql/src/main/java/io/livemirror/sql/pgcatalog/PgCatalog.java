@@ -45,6 +45,7 @@ public final class PgCatalog {
             case "pg_auth_members" -> server.listMemberships();
             case "pg_matviews" -> relations.listMaterializedViews();
             case "pg_description" -> relations.listComments();
+            case "pg_default_acl" -> server.listDefaultPrivileges();
             case "pg_am" -> RelationRows.listAccessMethods();
             case "pg_type" -> TypeRows.listTypes(session.getMetadata());
             case "pg_enum" -> TypeRows.listEnumLabels(session.getMetadata());

@@ -83,6 +83,20 @@ final class ServerRows {
         return rows;
     }
 
+    List<VirtualRow> listDefaultPrivileges() {
+        List<VirtualRow> rows = new ArrayList<>();
+        for (DatabaseMetadata.DefaultAccess entry : metadata.getDefaultAccess()) {
+            String schemaName = entry.schemaName();
+            rows.add(new VirtualRow()
+                    .setValue("oid", rows.size() + 1)
+                    .setValue("defaclrole", metadata.getOwner(entry.access()).oid())
+                    .setValue("defaclnamespace", schemaName == null ? null : metadata.findSchemaOid(schemaName))
+                    .setValue("defaclobjtype", "r")
+                    .setValue("defaclacl", metadata.formatAccessList(entry.access(), null)));
+        }
+        return rows;
+    }
+
     List<VirtualRow> listUsers() {
         return metadata.getRoles().stream()
                 .filter(Role::canLogin)
