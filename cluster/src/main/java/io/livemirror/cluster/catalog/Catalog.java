@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One immutable version of the cluster's definitions. Maps are keyed and ordered by id. Tables, sources, views and
  * roles share one id sequence, and an id is never reused.
  *
- * @param definitionVersion the last version that changed more than the nodes, the placements and the workspaces, and so can change an
+ * @param definitionVersion the last version that changed more than the nodes, the placements and the content of writable tables, and so can change an
  *     answer; 0 if an earlier release wrote it
  * @param access null while it has its initial value, as it has below feature level 3
  * @param workspaces null while it is empty, as it is below feature level 3

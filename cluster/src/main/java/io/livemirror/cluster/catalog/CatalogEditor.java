@@ -187,7 +187,11 @@ public final class CatalogEditor {
         CatalogEditor moved = new CatalogEditor(base);
         moved.identity = identity;
         moved.features = features;
-        moved.workspaces = workspaces;
+        // A source can be waiting for the name of a writable table.
+        moved.workspaces =
+                workspaces.listTableNames().equals(base.getWorkspaces().listTableNames())
+                        ? workspaces
+                        : moved.workspaces;
         moved.nodes.clear();
         moved.nodes.putAll(nodes);
         moved.sources.replaceAll((id, source) ->

@@ -116,6 +116,12 @@ public record Workspaces(
                         .toList());
     }
 
+    List<String> listTableNames() {
+        return getPersistentTables().values().stream()
+                .map(table -> table.getSchema().name())
+                .toList();
+    }
+
     Workspaces withoutRelation(int relationId) {
         SortedMap<Integer, WritableTable> newTables = new TreeMap<>(tables);
         newTables.remove(relationId);

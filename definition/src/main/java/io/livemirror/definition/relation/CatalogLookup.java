@@ -61,7 +61,7 @@ public final class CatalogLookup implements RelationLookup {
     record WrittenName(@Nullable String schemaName, String name) {}
 
     public CatalogLookup(Catalog catalog, SearchPath searchPath, IntFunction<RelationStatistics> statistics) {
-        this(catalog, (schemaName, name) -> searchPath.findUniqueRelation(catalog, schemaName, name), statistics);
+        this(catalog, (schemaName, name) -> searchPath.findRelation(catalog, schemaName, name), statistics);
     }
 
     private CatalogLookup(Catalog catalog, NameResolver resolver, IntFunction<RelationStatistics> statistics) {

@@ -7,8 +7,6 @@ import io.livemirror.cluster.catalog.RoleRights;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.cluster.catalog.WritableTable;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import io.livemirror.sql.pgcatalog.PgCatalog;
 import io.livemirror.sql.pgcatalog.VirtualRelation;
 import io.livemirror.sql.relation.Relation;
@@ -60,21 +58,6 @@ public record SearchPath(List<String> schemaNames) {
         }
         for (int index = 0; relation == null && index < schemaNames.size(); index++) {
             relation = findInSchema(catalog, schemaNames.get(index), name);
-        }
-        return relation;
-    }
-
-    /** Like {@link #findRelation}, but fails if a source has since created a table with the name of a writable one. */
-    @Nullable
-    Relation findUniqueRelation(Catalog catalog, @Nullable String schemaName, String name) {
-        Relation relation = findRelation(catalog, schemaName, name);
-        if (relation instanceof Relation.MirroredTable table
-                && table.isWritable()
-                && catalog.findTable(table.schemaName(), name) != null) {
-            throw new LivemirrorException(
-                    SqlState.AMBIGUOUS_ALIAS,
-                    "a writable and a mirrored table are both named \"%s\"; ALTER TABLE ... RENAME TO renames the writable one"
-                            .formatted(table.schema().formatName()));
         }
         return relation;
     }

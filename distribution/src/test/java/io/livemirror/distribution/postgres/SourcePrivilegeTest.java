@@ -60,8 +60,7 @@ class SourcePrivilegeTest extends MirrorTestBase {
         cluster.execute(shard.formatCreateSource());
         waitUntilEqual(shard, "TABLE item");
         shard.execute("CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)");
-        waitUntil(
-                () -> assertThatThrownBy(() -> cluster.queryRows("TABLE later")).hasMessageContaining("both named"));
+        waitUntil(() -> assertThat(queryStatus(shard, "error")).contains("later", "is taken"));
         cluster.execute("ALTER TABLE later RENAME TO saved");
         waitUntilEqual(shard, "TABLE later");
         assertThat(cluster.queryRows("TABLE saved")).containsExactly("5");
