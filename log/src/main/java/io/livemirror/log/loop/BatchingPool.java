@@ -1,5 +1,7 @@
 package io.livemirror.log.loop;
 
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Deque;
 import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.time.ChangeStage;
 import java.lang.management.ManagementFactory;
@@ -25,7 +27,7 @@ public final class BatchingPool implements Executor, AutoCloseable {
     /** The mean task duration follows about this many recent tasks. */
     private static final int DURATION_SAMPLE_COUNT = 64;
 
-    private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+    private final Deque<Task> tasks = new ConcurrentLinkedDeque<>();
     private final AtomicInteger queuedTaskCount = new AtomicInteger();
     private final AtomicInteger awakeWorkerCount;
     private final List<Worker> workers = new ArrayList<>();
@@ -45,9 +47,12 @@ public final class BatchingPool implements Executor, AutoCloseable {
     }
 
     @Override
-    public void execute(Runnable action) {
-        queuedTaskCount.incrementAndGet();
-        tasks.add(new Task(action, System.nanoTime()));
+    public void execute(Runnable action) { submitTask(action, false); }
+
+/** Queues {@code action} before all other tasks if {@code isFirst}, and else after them. */
+public void submitTask(Runnable action, boolean isFirst) { queuedTaskCount.incrementAndGet();
+Task task = new Task(action, System.nanoTime());
+if (isFirst) { tasks.addFirst(task); } else { tasks.addLast(task); }
         if (awakeWorkerCount.get() == 0) {
             wakeWorkers(1);
         }

@@ -1,5 +1,9 @@
 package io.livemirror.cluster.source.host;
 
+import io.livemirror.cluster.source.replay.ReplayThreads;
+import io.livemirror.cluster.source.replay.ReplayPacer;
+import java.util.Comparator;
+import java.util.Collections;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.Placement;
@@ -74,7 +78,8 @@ public final class SourceNode implements IngestService, ServingStores {
     private final ClusterPins pins;
     private final IngestEnvironment ingestEnvironment;
     private final IntHashSet restoringSourceIds = new IntHashSet();
-    private final ObjectService objects;
+    private final IntHashSet backloggedSourceIds = new IntHashSet();
+private final ObjectService objects;
     private final Set<SenderLink> senderLinks = new LinkedHashSet<>();
 
     private final SortedMap<Integer, SourceReplica> replicas = new TreeMap<>();
@@ -96,8 +101,7 @@ public final class SourceNode implements IngestService, ServingStores {
             Transport transport,
             CatalogService catalogs,
             StorageEngine storage,
-            Executor replayExecutor,
-            Executor catchUpExecutor,
+            ReplayThreads replayThreads,
             Executor restoreExecutor)
             throws IOException {
         logExecutor = environment.logExecutor();
@@ -107,13 +111,14 @@ public final class SourceNode implements IngestService, ServingStores {
         boolean replicated = catalog.sources().values().stream()
                 .allMatch(source -> source.placement().logNodeIds().size() > 1);
         log = new ReplicatedLog(environment, transport, options.log(), replicated);
-        replayEnvironment = new ReplayEnvironment(
+        pins = new ClusterPins(transport, clock, catalog.nodes().keySet(), this, storage, restoreExecutor);
+exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace(), pins);
+replayEnvironment = new ReplayEnvironment(
                 storage,
                 clock,
                 environment.random(),
                 logExecutor,
-                replayExecutor,
-                catchUpExecutor,
+                replayThreads, new ReplayPacer(exchange.getTable(), clock),
                 restoreExecutor,
                 environment.readExecutor(),
                 options.checkpointInterval(),
@@ -121,8 +126,6 @@ public final class SourceNode implements IngestService, ServingStores {
                 new SharedWindow(options.log().totalWindowBytes()));
         horizonGraceMicros = TimeUnit.MICROSECONDS.convert(options.horizonGrace());
         storeProbe = new StoreProbe(replayEnvironment);
-        pins = new ClusterPins(transport, clock, catalog.nodes().keySet(), this, storage, restoreExecutor);
-        exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace(), pins);
         objects = new ObjectService(transport, replayEnvironment, catalog, this::findSession);
 
         ingestEnvironment = new IngestEnvironment(
@@ -210,8 +213,8 @@ public final class SourceNode implements IngestService, ServingStores {
 
     /** Runs one cycle, and returns the nanoseconds until the next one is due without new input. */
     public long runCycle() {
-        long logDelayNanos = log.runCycle();
-        logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
+        long logDelayNanos = Math.min(replayEnvironment.pacer().runCycle(), log.runCycle());
+logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
         long[] pinnedTimestamps = pins.findRetainedTimestamps();
         if (pinnedTimestamps != null) {
             objects.setPinnedTimestamps(pinnedTimestamps);
@@ -363,7 +366,19 @@ public final class SourceNode implements IngestService, ServingStores {
         }
     }
 
-    boolean hasRestoringReplica() {
+    /** Records whether a replica has a backlog, and returns whether it has the oldest watermark of those that do. */
+boolean updateBacklog(int sourceId, boolean hasBacklog) {
+if (!hasBacklog) { backloggedSourceIds.remove(sourceId); return false; }
+backloggedSourceIds.add(sourceId);
+return sourceId == Collections.min(backloggedSourceIds, Comparator.comparingLong(this::getServedWatermark));
+}
+
+private long getServedWatermark(int sourceId) {
+SourceStore store = stores.get(sourceId);
+return store == null ? Long.MAX_VALUE : store.getWatermark();
+}
+
+boolean hasRestoringReplica() {
         return !restoringSourceIds.isEmpty();
     }
 

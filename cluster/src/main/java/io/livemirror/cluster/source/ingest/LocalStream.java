@@ -93,7 +93,9 @@ public final class LocalStream implements IngestStream {
         inputListener = newInputListener;
     }
 
-    boolean isOpened() {
+    long getQueuedBytes() { return queuedBytes.get(); }
+
+boolean isOpened() {
         return openTerm > 0;
     }
 

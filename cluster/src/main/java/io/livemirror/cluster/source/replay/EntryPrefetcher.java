@@ -47,6 +47,7 @@ final class EntryPrefetcher {
     private final Queue<Result> results = new ArrayDeque<>();
     private final Queue<Task> tasks = new ArrayDeque<>();
     private long requestedIndex;
+private long taskMicros;
 
     /** The decoded body of the entry with {@code index}, {@code term} and {@code digest}, and what was found for it. */
     record Result(long index, long term, long digest, ChangeBatch batch, Prefetch prefetch) {}
@@ -127,8 +128,10 @@ final class EntryPrefetcher {
         if (!requests.isEmpty()) {
             tasks.add(task);
             environment.prefetchExecutor().execute(() -> {
-                List<Result> taskResults = prefetchEntries(store, requests);
-                environment.logExecutor().execute(() -> finishTask(task, taskResults));
+                long startMicros = environment.clock().getMicros();
+List<Result> taskResults = prefetchEntries(store, requests);
+long durationMicros = environment.clock().getMicros() - startMicros;
+                environment.logExecutor().execute(() -> finishTask(task, taskResults, durationMicros));
             });
         }
         return requestedIndex > task.previousIndex;
@@ -139,7 +142,11 @@ final class EntryPrefetcher {
         return log.countBytes(index - 1, index) > Math.max(WINDOW_BYTES, 2L * group.getWindowBytes());
     }
 
-    private void finishTask(Task task, List<Result> taskResults) {
+    /** Returns the mean time for which each of the parallel tasks has run. */
+long getWorkMicros() { return taskMicros / MAX_TASK_COUNT; }
+
+private void finishTask(Task task, List<Result> taskResults, long durationMicros) {
+taskMicros += durationMicros;
         task.results = taskResults;
         while (!tasks.isEmpty() && tasks.element().results != null) {
             results.addAll(Objects.requireNonNull(tasks.remove().results));

@@ -11,8 +11,6 @@ import java.util.random.RandomGenerator;
 /**
  * What replay runs on.
  *
- * @param replayExecutor runs the single-writer work of the stores that are up to date, which never blocks
- * @param catchUpExecutor runs that work at a low priority, for a store that is catching up
  * @param restoreExecutor runs blocking object store calls
  * @param prefetchExecutor runs blocking reads of the local disk
  * @param checkpointInterval how often a source with changes writes a checkpoint
@@ -22,8 +20,7 @@ public record ReplayEnvironment(
         SteadyClock clock,
         RandomGenerator random,
         Executor logExecutor,
-        Executor replayExecutor,
-        Executor catchUpExecutor,
+        ReplayThreads replayThreads, ReplayPacer pacer,
         Executor restoreExecutor,
         Executor prefetchExecutor,
         Duration checkpointInterval,

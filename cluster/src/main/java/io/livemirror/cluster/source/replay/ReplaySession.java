@@ -54,7 +54,8 @@ public final class ReplaySession {
     private final SharedWindow.Share entryShare;
 
     private final EntryPrefetcher prefetcher;
-    private final BatchAssembler assembler;
+    private final PacedEntries pacedEntries;
+private final BatchAssembler assembler;
     private final CheckpointSchedule schedule;
     private final FirstCheckpointGuard guard;
     private final Consumer<GarbageObjects> garbageConsumer;
@@ -101,6 +102,7 @@ public final class ReplaySession {
         assembler = new BatchAssembler(
                 environment.largeBatchMemory(), () -> environment.logExecutor().execute(group::markChanged));
         prefetcher = new EntryPrefetcher(group, environment);
+pacedEntries = new PacedEntries(group, environment.pacer());
         schedule = new CheckpointSchedule(environment, committed, group);
         guard = new FirstCheckpointGuard(group.getGroupId(), environment, committed, this::recordCheckpointFailure);
         restoredName = committed.findCheckpointName();
@@ -124,7 +126,8 @@ public final class ReplaySession {
         }
         updateUploader(control);
         long prefetchedIndex = prefetcher.advancePrefetch(store, tail, submittedIndex, appliedIndex);
-        submitEntries(Math.min(prefetchedIndex, committed.getBoundaryIndex()));
+        long admittedIndex = pacedEntries.admitEntries(submittedIndex, submittedState, committed.getBoundaryIndex());
+submitEntries(Math.min(prefetchedIndex, admittedIndex));
         entryShare.shrinkTo(reader.discardLoadedEntries() + countExcessBytes(submittedIndex));
         if (clock.getMicros() >= nextTickMicros && !replayer.hasPendingTick()) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
@@ -154,10 +157,13 @@ public final class ReplaySession {
         schedule.setBackupWait(waitMicros);
     }
 
-    /** Replay starts at a low priority, and has a normal one while {@code isLive}. */
-    public void setLive(boolean isLive) {
-        replayer.setLive(isLive);
-    }
+    public void setPriority(ReplayThreads.Priority priority) { replayer.setPriority(priority); }
+
+/** Returns whether the {@link ReplayPacer} delays an entry. */
+public boolean isDelayed() { return pacedEntries.isDelayed(); }
+
+/** Returns the total time for which this replica's replay and prefetch have worked. */
+public long getWorkMicros() { return TimeUnit.NANOSECONDS.toMicros(replayer.getCpuNanos()) + prefetcher.getWorkMicros(); }
 
     /** Returns the store once it holds everything that was saved before its restore began, or else null. */
     public @Nullable SourceStore findCurrentStore() {

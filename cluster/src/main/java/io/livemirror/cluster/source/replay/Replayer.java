@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.replay;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
@@ -41,8 +42,9 @@ final class Replayer implements StoreListener {
     private final Executor executor;
     private final Queue<Work> queuedWork = new ArrayDeque<>();
     private final AtomicBoolean runScheduled = new AtomicBoolean();
+private final AtomicLong cpuNanos = new AtomicLong();
     private @Nullable SourceStore store;
-    private volatile boolean isLive;
+    private volatile ReplayThreads.Priority priority = ReplayThreads.Priority.CATCH_UP;
     private volatile boolean hasPendingTick;
     private volatile boolean isPaused;
     private boolean closed;
@@ -94,7 +96,7 @@ final class Replayer implements StoreListener {
         this.environment = environment;
         this.listener = listener;
         executor = new SerialExecutor(
-                task -> (isLive ? environment.replayExecutor() : environment.catchUpExecutor()).execute(task));
+                task -> environment.replayThreads().executeTask(priority, () -> runMeasured(task)));
         appliedIndex = restoredIndex;
     }
 
@@ -117,9 +119,15 @@ final class Replayer implements StoreListener {
         });
     }
 
-    void setLive(boolean newIsLive) {
-        isLive = newIsLive;
-    }
+    void setPriority(ReplayThreads.Priority newPriority) { priority = newPriority; }
+
+long getCpuNanos() { return cpuNanos.get(); }
+
+private void runMeasured(Runnable task) {
+long startNanos = environment.replayThreads().getThreadCpuNanos();
+task.run();
+cpuNanos.addAndGet(environment.replayThreads().getThreadCpuNanos() - startNanos);
+}
 
     void submit(Work work) {
         execute(_ -> queuedWork.add(work));

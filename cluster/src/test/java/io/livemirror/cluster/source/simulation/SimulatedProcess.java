@@ -50,6 +50,7 @@ final class SimulatedProcess {
     private final List<Runnable> pausedTasks = new ArrayList<>();
     private final Queue<Runnable> storageTasks = new ArrayDeque<>();
     private final FaultyObjectStore objectStore;
+private final SimulatedReplayThreads replayThreads;
     private boolean running = true;
     private boolean paused;
     private long cycleNanos = Long.MAX_VALUE;
@@ -58,6 +59,7 @@ final class SimulatedProcess {
         this.node = node;
         scheduler = cluster.scheduler;
         objectStore = cluster.objectStore;
+replayThreads = new SimulatedReplayThreads(scheduler, node, this::runTask);
         cluster.senders.forEach(sender -> savedWatermarksAtStart.put(sender.sourceId, sender.savedWatermarkMicros));
         catalogs = new CatalogService(cluster.objectStore.reliableStore);
         Executor backgroundExecutor = createExecutor(() -> node.maximumBackgroundNanos);
@@ -91,8 +93,7 @@ final class SimulatedProcess {
                 transport,
                 catalogs,
                 new TrackingEngine(),
-                createExecutor(() -> node.maximumReplayNanos),
-                createExecutor(() -> node.lowPriorityDelayNanos, () -> node.maximumReplayNanos),
+                replayThreads,
                 backgroundExecutor);
         balancer = new Balancer(catalogs, transport, () -> LoadReport.collect(sourceNode), this::submitLogTask);
         scheduleEviction();
@@ -203,8 +204,7 @@ final class SimulatedProcess {
             SourceStore store = engine.openStore(sourceId, checkpointName, listener);
             node.restoreCount += checkpointName == null ? 0 : 1;
             openedStores.add(store);
-            node.restoreListener.run();
-            return store;
+            node.restoreListener.run(); return replayThreads.addReplayCost(store);
         }
 
         @Override

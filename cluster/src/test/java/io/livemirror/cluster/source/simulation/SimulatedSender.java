@@ -18,6 +18,12 @@ final class SimulatedSender {
     boolean generates = true;
     boolean sendsHeartbeats = true;
     boolean injectsFaults;
+boolean flushesEachTransaction;
+
+/** Whether the source commits without sending. */
+boolean isPaused;
+
+
     long wallOffsetMicros;
     long savedSequence;
     long savedWatermarkMicros = Long.MIN_VALUE;
@@ -173,8 +179,7 @@ final class SimulatedSender {
         }
     }
 
-    private void sendRecords() {
-        if (builder == null) {
+    private void sendRecords() { if (builder == null || isPaused) {
             return;
         }
         while (sentSequence < history.getLastSequence()) {
@@ -185,7 +190,7 @@ final class SimulatedSender {
                 return;
             }
             sendTransaction(transaction);
-            sentSequence++;
+            sentSequence++; if (flushesEachTransaction) { builder.flush(); }
         }
         sendHeartbeat(history.getWatermarkMicros());
         builder.flush();

@@ -1,0 +1,17 @@
+package io.livemirror.cluster.source.replay;
+
+/** Runs the single-writer work of a node's stores. */
+public interface ReplayThreads {
+    enum Priority {
+        /** A low OS priority, for a replica that no query or sender waits for. */
+        CATCH_UP,
+        NORMAL,
+        /** Before the queued work of other replicas, for the one with the node's oldest backlog. */
+        OLDEST
+    }
+
+    void executeTask(Priority priority, Runnable task);
+
+    /** Returns the CPU time of the calling thread, which runs a task. */
+    long getThreadCpuNanos();
+}
