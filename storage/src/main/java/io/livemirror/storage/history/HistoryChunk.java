@@ -16,26 +16,14 @@ public final class HistoryChunk {
     private final long firstTimestamp;
     private volatile long @Nullable [] heapEntries;
     private @Nullable SpilledEntries spilledEntries;
+private boolean isReleased;
 
     @SuppressWarnings("UnusedVariable") // It is accessed through ENTRY_COUNT.
     private int entryCount;
 
-    private record SpilledEntries(CheckedFile file, long position, int checksum, long lastTimestamp) {
-        long[] readEntries(int count) {
-            long[] entries = new long[2 * count];
-            try {
-                file.readRange(position, entries.length * Long.BYTES, checksum, "a chunk")
-                        .asLongBuffer()
-                        .get(entries);
-            } finally {
-                // The file is deleted once it is unreachable.
-                Reference.reachabilityFence(file);
-            }
-            return entries;
-        }
-    }
+    private record SpilledEntries(HistoryFile.Range range, long lastTimestamp) {}
 
-    HistoryChunk(long firstTimestamp, long[] entries) {
+HistoryChunk(long firstTimestamp, long[] entries) {
         this.firstTimestamp = firstTimestamp;
         heapEntries = entries;
     }
@@ -58,7 +46,7 @@ public final class HistoryChunk {
         long[] entries = heapEntries;
         return entries != null
                 ? entries
-                : Objects.requireNonNull(spilledEntries).readEntries(getEntryCount());
+                : PackedEntries.unpackEntries(Objects.requireNonNull(spilledEntries).range.readBytes(), getEntryCount(), firstTimestamp);
     }
 
     long getLastTimestamp() {
@@ -72,26 +60,46 @@ public final class HistoryChunk {
         return entries == null ? 0 : (long) entries.length * Long.BYTES;
     }
 
-    /** Gives up the array, which no reader may be using. */
-    void recycleArray() {
-        long[] entries = heapEntries;
-        if (entries != null) {
-            ChunkArrayPool.releaseArray(entries);
-        }
-    }
+    /**
+ * Sets, for each of the first {@code count} entries that is newer than {@code timestamp}, the bit {@code value - firstBit}
+ * if it is below {@code bitCount}.
+ */
+void setBitsOfNewerEntries(int count, long timestamp, int firstBit, int bitCount, long[] words) {
+long[] entries = heapEntries;
+if (entries == null) {
+SpilledEntries spilled = Objects.requireNonNull(spilledEntries);
+if (firstTimestamp > timestamp) {
+PackedEntries.setBits(spilled.range.readBytes(), count, firstBit, bitCount, words);
+}
+if (firstTimestamp > timestamp || spilled.lastTimestamp <= timestamp) { return; }
+entries = loadEntries();
+}
+for (int index = count - 1; index >= 0 && entries[2 * index] > timestamp; index--) {
+setBit((int) entries[2 * index + 1] - firstBit, bitCount, words);
+}
+}
 
-    /** Returns the bytes to spill. The chunk must no longer be appended to. */
-    public MemorySegment getContent() {
-        return MemorySegment.ofArray(loadEntries()).asSlice(0, 2L * Long.BYTES * getEntryCount());
-    }
+static void setBit(int bit, int bitCount, long[] words) {
+if (Integer.compareUnsigned(bit, bitCount) < 0) { words[bit >>> 6] |= 1L << bit; }
+}
 
-    /** Replaces the heap array with the copy of {@link #getContent} in {@code file}. Concurrent readers may use either. */
-    public void moveTo(CheckedFile file, long position, int checksum) {
-        spilledEntries = new SpilledEntries(file, position, checksum, getLastTimestamp());
-        heapEntries = null;
-    }
+/** Returns whether the chunk is spilled, and has no entry newer than {@code timestamp}. */
+boolean isSpilledThrough(long timestamp) { return heapEntries == null && getLastTimestamp() <= timestamp; }
 
-    /** Returns the index of the first of {@code count} entries that is newer than {@code timestamp}, or {@code count}. */
+/** Gives up the array or the spilled copy, which no reader may be using. */
+synchronized void releaseEntries() {
+isReleased = true;
+if (spilledEntries != null) { spilledEntries.range.releaseRange(); } else { ChunkArrayPool.releaseArray(Objects.requireNonNull(heapEntries)); }
+}
+
+/** Replaces the heap array with its copy in {@code range}. Concurrent readers may use either. */
+public synchronized void moveTo(HistoryFile.Range range) {
+if (isReleased || spilledEntries != null) { range.releaseRange(); } else {
+spilledEntries = new SpilledEntries(range, getLastTimestamp());
+heapEntries = null; }
+}
+
+/** Returns the index of the first of {@code count} entries that is newer than {@code timestamp}, or {@code count}. */
     static int findFirstNewer(long[] entries, int count, long timestamp) {
         int low = 0;
         int high = count;

@@ -20,6 +20,11 @@ public abstract class HistoryLog {
 
     private volatile HistoryChunk[] chunks = NO_CHUNKS;
     private volatile int readerCount;
+
+/** Dropped chunks that are spilled, and that an open snapshot may still read. Changed with this monitor. */
+private volatile @Nullable List<HistoryChunk> droppedChunks;
+
+
     private @Nullable HistoryChunk tail;
     private long[] tailEntries = NO_ENTRIES;
     private int tailEntryCount;
@@ -38,8 +43,21 @@ public abstract class HistoryLog {
     }
 
     final void removeReader() {
-        READER_COUNT.getAndAdd(this, -1);
-    }
+        if ((int) READER_COUNT.getAndAdd(this, -1) == 1 && droppedChunks != null) { releaseChunks(List.of()); } }
+
+/** Frees {@code removed} and the earlier dropped chunks, or keeps the spilled ones until no snapshot is open. */
+private synchronized void releaseChunks(List<HistoryChunk> removed) {
+List<HistoryChunk> dropped = droppedChunks == null ? new ArrayList<>() : droppedChunks;
+// Published before the count is read, while the last reader changes the count before it reads the list.
+droppedChunks = dropped;
+if (readerCount == 0) {
+dropped.forEach(HistoryChunk::releaseEntries);
+removed.forEach(HistoryChunk::releaseEntries);
+droppedChunks = null;
+} else {
+removed.stream().filter(chunk -> chunk.getHeapBytes() == 0).forEach(dropped::add);
+}
+}
 
     /** Returns a meaningless value that depends on the cache lines of this object that {@link #touchTail} reads. */
     public final long touchFields() {
@@ -116,11 +134,7 @@ public abstract class HistoryLog {
         }
         HistoryChunk[] previous = chunks;
         chunks = remaining;
-        if (readerCount == 0) {
-            for (int index = 0; index < count; index++) {
-                previous[index].recycleArray();
-            }
-        }
+        releaseChunks(Arrays.asList(previous).subList(0, count));
     }
 
     /** Adds the chunks that are on the heap to {@code target}. None of them is appended to afterwards. */

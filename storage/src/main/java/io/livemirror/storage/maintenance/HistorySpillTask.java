@@ -18,17 +18,11 @@ import java.util.Objects;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Moves a source's history from the heap to one local file, which is needed while the horizon stands still.
- * Readers can use a chunk at any time, so the file is closed by the garbage collector.
- */
+/** Moves a source's history from the heap to one local file, which is needed while the horizon stands still. */
 public final class HistorySpillTask implements Task {
-    private static final Cleaner CLEANER = Cleaner.create();
-
-    private final SourceContext context;
+private final SourceContext context;
     private final List<HistoryChunk> chunks = new ArrayList<>();
-    private final IntArrayList checksums = new IntArrayList();
-    private @Nullable CheckedFile spilled;
+    private List<HistoryFile.Range> ranges = List.of();
 
     /** Spills only the deletion logs below the horizon, if those exceed a quarter of {@code heapBytes}. */
     public HistorySpillTask(SourceContext context, List<TableStore> tables, long heapBytes) {
@@ -55,25 +49,11 @@ public final class HistorySpillTask implements Task {
     @Override
     public void prepare() throws IOException {
         try (ObjectOutput output = context.objects().createOutput()) {
-            for (HistoryChunk chunk : chunks) {
-                byte[] content = chunk.getContent().toArray(Layouts.BYTE);
-                checksums.addInt(Checksums.computeChecksum(MemorySegment.ofArray(content)));
-                output.write(content);
-            }
-            ReadableFile file = output.openLocalFile();
-            spilled = new CheckedFile(file, "spilled history of sourceId=" + context.sourceId());
-            CLEANER.register(spilled, file::close);
-        }
-    }
+            ranges = HistoryFile.writeChunks(chunks, output, "spilled history of sourceId=" + context.sourceId());
+}}
 
-    @Override
-    public void install() {
-        long offset = 0;
-        for (int index = 0; index < chunks.size(); index++) {
-            HistoryChunk chunk = chunks.get(index);
-            long size = chunk.getContent().byteSize();
-            chunk.moveTo(Objects.requireNonNull(spilled), offset, checksums.getInt(index));
-            offset += size;
-        }
-    }
+@Override
+public void install() {
+for (int index = 0; index < chunks.size(); index++) { chunks.get(index).moveTo(ranges.get(index)); }
+}
 }
