@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.aggregate.ScanAggregate.Shape;
@@ -95,7 +96,7 @@ final class AggregateCache {
         Query query = null;
         double smallestShift = MAX_BOUND_SHIFT_MICROS;
         for (Query candidate : candidates) {
-            double shift = measureShift(candidate.timeRange, aggregate.timeRange());
+            double shift = measureShift(candidate.timeRange, aggregate.timeRange(), TimeUnit.NANOSECONDS.toMicros(candidate.keptNanos));
             if (shift <= smallestShift) {
                 query = candidate;
                 smallestShift = shift;
@@ -114,19 +115,20 @@ final class AggregateCache {
         if (!isRepeated || nowNanos - query.lastUseNanos >= MIN_INTERVAL_NANOS) {
             query.lastRun =
                     new Run(isRepeated ? nowNanos - query.lastUseNanos : 0, query.changedRowCount.sumThenReset());
-            query.lastUseNanos = nowNanos;
+            query.lastUseNanos = nowNanos; query.keptNanos = 0;
         }
         queriesByLastUse.addLast(query);
         return isRepeated && query.isUsable() ? query : null;
     }
 
-    private static double measureShift(@Nullable ColumnRange previous, @Nullable ColumnRange current) {
+    /** A bound is constant, or follows {@code now()} and has then moved by about {@code keptMicros}. */
+private static double measureShift(@Nullable ColumnRange previous, @Nullable ColumnRange current, long keptMicros) {
         if (previous == null || current == null || previous.column() != current.column()) {
             return previous == null && current == null ? 0 : Double.POSITIVE_INFINITY;
         }
-        return Math.max(
-                Math.abs((double) previous.lower() - (double) current.lower()),
-                Math.abs((double) previous.upper() - (double) current.upper()));
+        double lowerShift = (double) current.lower() - (double) previous.lower();
+double upperShift = (double) current.upper() - (double) previous.upper();
+return Math.max(Math.min(Math.abs(lowerShift), Math.abs(lowerShift - keptMicros)), Math.min(Math.abs(upperShift), Math.abs(upperShift - keptMicros)));
     }
 
     /** Keeps a quarter of the memory free, for the query that is about to run. */
@@ -136,7 +138,7 @@ final class AggregateCache {
             if (queriesByLastUse.size() < MAX_QUERY_COUNT
                     && totalShapeBytes <= MAX_SHAPE_BYTES
                     && retainedBytes.get() <= limitBytes - limitBytes / 4
-                    && nowNanos - query.lastUseNanos < MAX_IDLE_NANOS) {
+                    && nowNanos - query.lastUseNanos - query.keptNanos < MAX_IDLE_NANOS) {
                 return;
             }
             queries.remove();
@@ -155,15 +157,19 @@ final class AggregateCache {
         private static final long REFRESH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
         /** Storage does not keep the deletions of a longer interval, so a refresh would be a scan. */
         private static final long MAX_REFRESHED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
-        /** Fewer changes cost under a millisecond. */
+        /** Storage keeps deletions for 6 s, which must include the first refresh after a missed run. */
+private static final long MAX_WATCHED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5_200);
+
+/** Fewer changes cost under a millisecond. */
         private static final int MIN_REFRESHED_ROW_COUNT = 20_000;
 
         private static final int SCANNED_ROWS_PER_CHANGED_ROW = 40;
 
         private final long intervalNanos;
         private final long changedRowCount;
+private final AtomicBoolean isWatched = new AtomicBoolean();
 
-        private Run(long intervalNanos, long changedRowCount) {
+private Run(long intervalNanos, long changedRowCount) {
             this.intervalNanos = intervalNanos;
             this.changedRowCount = changedRowCount;
         }
@@ -185,7 +191,12 @@ final class AggregateCache {
             return intervalNanos > MAX_REFRESHED_INTERVAL_NANOS;
         }
 
-        long getRefreshDelayNanos() {
+        /** Returns true once for a run of a periodic query. */
+boolean tryClaimWatch() { return intervalNanos > 0 && intervalNanos <= MAX_WATCHED_INTERVAL_NANOS && !isWatched.getAndSet(true); }
+
+long getIntervalNanos() { return intervalNanos; }
+
+long getRefreshDelayNanos() {
             return intervalNanos - REFRESH_LEAD_NANOS;
         }
     }
@@ -201,7 +212,12 @@ final class AggregateCache {
         private final LongAdder changedRowCount = new LongAdder();
         private volatile Run lastRun = new Run(0, 0);
         private @Nullable ColumnRange timeRange;
-        private long lastUseNanos;
+        private volatile long lastUseNanos;
+
+/** For how long after the last run refreshes have kept the partials current. */
+private volatile long keptNanos;
+
+
         private long standbyNumber;
         private long standbyNanos;
         private long byteCount;
@@ -219,7 +235,10 @@ final class AggregateCache {
             return lastRun;
         }
 
-        synchronized long getStandbyNumber() {
+        /** Records a refresh that replaces a missed run. */
+void recordMissedRun() { keptNanos = clock.getMonotonicNanos() - lastUseNanos; }
+
+synchronized long getStandbyNumber() {
             return standbyNumber;
         }
 

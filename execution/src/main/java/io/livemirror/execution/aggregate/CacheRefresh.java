@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * An update of a periodic query's cached aggregates, shortly before its next run is expected. That run then corrects them
  * only for the changes since the update. A refresh that is late, fails or never runs affects no answer.
  */
-public final class CacheRefresh {
+public sealed class CacheRefresh permits MissedRunRefresh {
     /** Lets the query itself end first. */
     private static final long STANDBY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -60,7 +60,14 @@ public final class CacheRefresh {
         return standby.standbyNumber == 0 ? null : standby;
     }
 
-    /** Returns how long after the query's last run the refresh should start. */
+    /** Returns what keeps the aggregates current if the query's next run does not come, or null if it is not periodic. */
+public @Nullable MissedRunRefresh claimMissedRunRefresh(Map<Integer, String> standbyNamesById) {
+Map<Integer, String> namesById = new LinkedHashMap<>(sourceNamesById);
+namesById.putAll(standbyNamesById);
+return run.tryClaimWatch() ? new MissedRunRefresh(aggregate, query, namesById) : null;
+}
+
+/** Returns how long after the query's last run the refresh should start. */
     public long getDelayNanos() {
         return standbyNumber > 0 ? STANDBY_DELAY_NANOS : run.getRefreshDelayNanos();
     }
