@@ -1,5 +1,8 @@
 package io.livemirror.cluster.source.host;
 
+import io.livemirror.cluster.source.replay.ReplayThreads;
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.IngestListener;
@@ -111,8 +114,19 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 writeExecutor,
                 readExecutor);
         node = new SourceNode(
-                options, environment, transport, catalogs, storage, replayPool, catchUpExecutor, restoreExecutor);
-    }
+                options, environment, transport, catalogs, storage, new ReplayPools(replayPool, catchUpExecutor), restoreExecutor); }
+
+private record ReplayPools(BatchingPool replayPool, ExecutorService catchUpExecutor) implements ReplayThreads {
+private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+@Override
+public void executeTask(Priority priority, Runnable task) {
+if (priority == Priority.CATCH_UP) { catchUpExecutor.execute(task); } else { replayPool.submitTask(task, priority == Priority.OLDEST); }
+}
+
+@Override
+public long getThreadCpuNanos() { return THREADS.getCurrentThreadCpuTime(); }
+}
 
     /**
      * Recovers the log and starts the threads.

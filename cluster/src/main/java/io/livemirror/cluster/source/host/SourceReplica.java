@@ -1,5 +1,7 @@
 package io.livemirror.cluster.source.host;
 
+import io.livemirror.cluster.source.replay.StarvationDetector;
+import io.livemirror.cluster.source.replay.ReplayThreads.Priority;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
@@ -69,6 +71,7 @@ final class SourceReplica {
     private final CheckpointFailures checkpointFailures;
     private final HorizonGrace horizonGrace;
     private final StallMonitor stalls;
+private final StarvationDetector starvation = new StarvationDetector();
     private SourceDefinition definition;
 
     private @Nullable ReplaySession session;
@@ -211,7 +214,8 @@ final class SourceReplica {
                 && (hasSmallBacklog
                         || (control != null
                                 && node.getClock().getMicros() - smallBacklogMicros < LEADER_BACKLOG_TIMEOUT_MICROS));
-        updateReplayPriority(isUpToDate || control != null);
+        updateStarvation(backlogBytes);
+updateReplayPriority(isUpToDate || control != null);
         long submittedIndex = session == null ? group.getCommitIndex() : session.getSubmittedIndex();
         checkpointFailures.followSession(session);
         group.setApplicationState(computeApplicationState(), submittedIndex);
@@ -223,7 +227,15 @@ final class SourceReplica {
         node.getExchange().putReport(createReport());
     }
 
-    /** {@code isAwaited} means that queries or a sender wait for the replay. */
+    /** A source that is staged or below the horizon is in no default snapshot, so no other source yields to it. */
+private void updateStarvation(long backlogBytes) {
+long watermarkMicros = publishedStore == null ? SourceStore.NO_TIMESTAMP : publishedStore.getWatermark();
+boolean hasBacklog = session != null && publishedStore != null && !session.isDelayed() && !definition.staged()
+&& watermarkMicros >= node.getExchange().getHorizonMicros() && ingest.hasBacklog(backlogBytes);
+starvation.addSample(node.getClock().getMicros(), hasBacklog, watermarkMicros, session == null ? 0 : session.getWorkMicros());
+}
+
+/** {@code isAwaited} means that queries or a sender wait for the replay. */
     private void updateReplayPriority(boolean isAwaited) {
         long nowMicros = node.getClock().getMicros();
         if (isUpToDate || (session == null && !isAssignedToServe())) {
@@ -231,8 +243,9 @@ final class SourceReplica {
         } else if (session != null) {
             catchUpStartMicros = Math.min(catchUpStartMicros, nowMicros);
         }
-        if (session != null) {
-            session.setLive(isAwaited || catchUpStartMicros < nowMicros - LOW_PRIORITY_TIMEOUT_MICROS);
+        boolean isLive = isAwaited || catchUpStartMicros < nowMicros - LOW_PRIORITY_TIMEOUT_MICROS;
+boolean isOldest = node.updateBacklog(definition.id(), isAwaited && starvation.hasBacklog());
+if (session != null) { session.setPriority(isOldest ? Priority.OLDEST : isLive ? Priority.NORMAL : Priority.CATCH_UP);
         }
     }
 
@@ -418,7 +431,7 @@ final class SourceReplica {
                 saved.sequence(),
                 saved.watermarkMicros(),
                 committed.getState().catalogVersion(),
-                ingest.hasSender(),
+                ingest.hasSender(), starvation.isStarved(),
                 publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
                 error == null ? stallError : error,
                 isCorruptionError,

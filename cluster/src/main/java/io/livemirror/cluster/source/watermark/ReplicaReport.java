@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param recoveryEpoch rises with each recovery by an operator, after which the source's progress may be lower
  * @param serving whether the member answers queries; only then does {@code progress} say what it has applied
  * @param catalogVersion the newest that the source's log has saved
+ * @param isStarved whether the member would replay faster if other sources were delayed
  * @param trace null unless the member serves, and below feature level 3
  */
 public record ReplicaReport(
@@ -22,7 +23,7 @@ public record ReplicaReport(
         long savedSequence,
         long savedWatermarkMicros,
         long catalogVersion,
-        boolean hasSender,
+        boolean hasSender, boolean isStarved,
         long anomalyCount,
         @Nullable String error,
         boolean isCorruptionError,
@@ -44,7 +45,7 @@ public record ReplicaReport(
                         previous.savedSequence,
                         previous.savedWatermarkMicros,
                         catalogVersion,
-                        hasSender,
+                        hasSender, isStarved,
                         anomalyCount,
                         error,
                         isCorruptionError,

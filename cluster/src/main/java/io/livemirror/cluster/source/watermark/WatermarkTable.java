@@ -1,5 +1,7 @@
 package io.livemirror.cluster.source.watermark;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -138,7 +140,12 @@ public final class WatermarkTable implements ClusterWatermarks {
         });
     }
 
-    /** Keeps this node subscribed for a while. */
+    /** Returns the starved source with the lowest watermark, or null. */
+public @Nullable SourceWatermark findOldestStarvedSource() {
+return computeLocked(() -> sources.values().stream().filter(SourceReports::isStarved).flatMap(source -> Stream.ofNullable(source.publish())).map(ImmutableView.Source::watermark).min(Comparator.comparingLong(SourceWatermark::watermarkMicros))).orElse(null);
+}
+
+/** Keeps this node subscribed for a while. */
     public void noteDemand() {
         long nowMicros = clock.getMicros();
         if (nowMicros + DEMAND_MICROS / 2 > demandEndMicros) {
