@@ -1,10 +1,7 @@
 package io.livemirror.storage.history;
 
-import io.livemirror.core.file.CheckedFile;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.lang.ref.Reference;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +13,14 @@ public final class HistoryChunk {
     private final long firstTimestamp;
     private volatile long @Nullable [] heapEntries;
     private @Nullable SpilledEntries spilledEntries;
-private boolean isReleased;
+    private boolean isReleased;
 
     @SuppressWarnings("UnusedVariable") // It is accessed through ENTRY_COUNT.
     private int entryCount;
 
     private record SpilledEntries(HistoryFile.Range range, long lastTimestamp) {}
 
-HistoryChunk(long firstTimestamp, long[] entries) {
+    HistoryChunk(long firstTimestamp, long[] entries) {
         this.firstTimestamp = firstTimestamp;
         heapEntries = entries;
     }
@@ -46,7 +43,8 @@ HistoryChunk(long firstTimestamp, long[] entries) {
         long[] entries = heapEntries;
         return entries != null
                 ? entries
-                : PackedEntries.unpackEntries(Objects.requireNonNull(spilledEntries).range.readBytes(), getEntryCount(), firstTimestamp);
+                : PackedEntries.unpackEntries(
+                        Objects.requireNonNull(spilledEntries).range.readBytes(), getEntryCount(), firstTimestamp);
     }
 
     long getLastTimestamp() {
@@ -61,45 +59,58 @@ HistoryChunk(long firstTimestamp, long[] entries) {
     }
 
     /**
- * Sets, for each of the first {@code count} entries that is newer than {@code timestamp}, the bit {@code value - firstBit}
- * if it is below {@code bitCount}.
- */
-void setBitsOfNewerEntries(int count, long timestamp, int firstBit, int bitCount, long[] words) {
-long[] entries = heapEntries;
-if (entries == null) {
-SpilledEntries spilled = Objects.requireNonNull(spilledEntries);
-if (firstTimestamp > timestamp) {
-PackedEntries.setBits(spilled.range.readBytes(), count, firstBit, bitCount, words);
-}
-if (firstTimestamp > timestamp || spilled.lastTimestamp <= timestamp) { return; }
-entries = loadEntries();
-}
-for (int index = count - 1; index >= 0 && entries[2 * index] > timestamp; index--) {
-setBit((int) entries[2 * index + 1] - firstBit, bitCount, words);
-}
-}
+     * Sets, for each of the first {@code count} entries that is newer than {@code timestamp}, the bit {@code value - firstBit}
+     * if it is below {@code bitCount}.
+     */
+    void setBitsOfNewerEntries(int count, long timestamp, int firstBit, int bitCount, long[] words) {
+        long[] entries = heapEntries;
+        if (entries == null) {
+            SpilledEntries spilled = Objects.requireNonNull(spilledEntries);
+            if (firstTimestamp > timestamp) {
+                PackedEntries.setBits(spilled.range.readBytes(), count, firstBit, bitCount, words);
+            }
+            if (firstTimestamp > timestamp || spilled.lastTimestamp <= timestamp) {
+                return;
+            }
+            entries = loadEntries();
+        }
+        for (int index = count - 1; index >= 0 && entries[2 * index] > timestamp; index--) {
+            setBit((int) entries[2 * index + 1] - firstBit, bitCount, words);
+        }
+    }
 
-static void setBit(int bit, int bitCount, long[] words) {
-if (Integer.compareUnsigned(bit, bitCount) < 0) { words[bit >>> 6] |= 1L << bit; }
-}
+    static void setBit(int bit, int bitCount, long[] words) {
+        if (Integer.compareUnsigned(bit, bitCount) < 0) {
+            words[bit >>> 6] |= 1L << bit;
+        }
+    }
 
-/** Returns whether the chunk is spilled, and has no entry newer than {@code timestamp}. */
-boolean isSpilledThrough(long timestamp) { return heapEntries == null && getLastTimestamp() <= timestamp; }
+    /** Returns whether the chunk is spilled, and has no entry newer than {@code timestamp}. */
+    boolean isSpilledThrough(long timestamp) {
+        return heapEntries == null && getLastTimestamp() <= timestamp;
+    }
 
-/** Gives up the array or the spilled copy, which no reader may be using. */
-synchronized void releaseEntries() {
-isReleased = true;
-if (spilledEntries != null) { spilledEntries.range.releaseRange(); } else { ChunkArrayPool.releaseArray(Objects.requireNonNull(heapEntries)); }
-}
+    /** Gives up the array or the spilled copy, which no reader may be using. */
+    synchronized void releaseEntries() {
+        isReleased = true;
+        if (spilledEntries != null) {
+            spilledEntries.range.releaseRange();
+        } else {
+            ChunkArrayPool.releaseArray(Objects.requireNonNull(heapEntries));
+        }
+    }
 
-/** Replaces the heap array with its copy in {@code range}. Concurrent readers may use either. */
-public synchronized void moveTo(HistoryFile.Range range) {
-if (isReleased || spilledEntries != null) { range.releaseRange(); } else {
-spilledEntries = new SpilledEntries(range, getLastTimestamp());
-heapEntries = null; }
-}
+    /** Replaces the heap array with its copy in {@code range}. Concurrent readers may use either. */
+    public synchronized void moveTo(HistoryFile.Range range) {
+        if (isReleased || spilledEntries != null) {
+            range.releaseRange();
+        } else {
+            spilledEntries = new SpilledEntries(range, getLastTimestamp());
+            heapEntries = null;
+        }
+    }
 
-/** Returns the index of the first of {@code count} entries that is newer than {@code timestamp}, or {@code count}. */
+    /** Returns the index of the first of {@code count} entries that is newer than {@code timestamp}, or {@code count}. */
     static int findFirstNewer(long[] entries, int count, long timestamp) {
         int low = 0;
         int high = count;

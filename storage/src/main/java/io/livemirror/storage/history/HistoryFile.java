@@ -2,7 +2,6 @@ package io.livemirror.storage.history;
 
 import io.livemirror.core.Checksums;
 import io.livemirror.core.file.CheckedFile;
-import io.livemirror.storage.memory.ReferenceCounted;
 import io.livemirror.storage.object.ObjectOutput;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -27,7 +26,9 @@ public final class HistoryFile {
     public record Range(HistoryFile owner, long position, int byteCount, int checksum) {
         byte[] readBytes() {
             try {
-                return owner.file.readRange(position, byteCount, checksum, "a chunk").array();
+                return owner.file
+                        .readRange(position, byteCount, checksum, "a chunk")
+                        .array();
             } finally {
                 Reference.reachabilityFence(owner);
             }
@@ -54,7 +55,11 @@ public final class HistoryFile {
         }
         int[] byteCounts = new int[chunks.size()];
         int[] checksums = new int[chunks.size()];
-        byte[] packed = new byte[PackedEntries.computeMaxBytes(chunks.stream().mapToInt(HistoryChunk::getEntryCount).max().orElseThrow())];
+        byte[] packed = new byte
+                [PackedEntries.computeMaxBytes(chunks.stream()
+                        .mapToInt(HistoryChunk::getEntryCount)
+                        .max()
+                        .orElseThrow())];
         for (int index = 0; index < chunks.size(); index++) {
             HistoryChunk chunk = chunks.get(index);
             // If the chunk has been dropped, its array can have any content, but nothing reads the copy.

@@ -2,6 +2,7 @@ package io.livemirror.storage.history;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,8 @@ public abstract class HistoryLog {
     private volatile HistoryChunk[] chunks = NO_CHUNKS;
     private volatile int readerCount;
 
-/** Dropped chunks that are spilled, and that an open snapshot may still read. Changed with this monitor. */
-private volatile @Nullable List<HistoryChunk> droppedChunks;
-
+    /** Dropped chunks that are spilled, and that an open snapshot may still read. Changed with this monitor. */
+    private volatile @Nullable List<HistoryChunk> droppedChunks;
 
     private @Nullable HistoryChunk tail;
     private long[] tailEntries = NO_ENTRIES;
@@ -43,21 +43,24 @@ private volatile @Nullable List<HistoryChunk> droppedChunks;
     }
 
     final void removeReader() {
-        if ((int) READER_COUNT.getAndAdd(this, -1) == 1 && droppedChunks != null) { releaseChunks(List.of()); } }
+        if ((int) READER_COUNT.getAndAdd(this, -1) == 1 && droppedChunks != null) {
+            releaseChunks(List.of());
+        }
+    }
 
-/** Frees {@code removed} and the earlier dropped chunks, or keeps the spilled ones until no snapshot is open. */
-private synchronized void releaseChunks(List<HistoryChunk> removed) {
-List<HistoryChunk> dropped = droppedChunks == null ? new ArrayList<>() : droppedChunks;
-// Published before the count is read, while the last reader changes the count before it reads the list.
-droppedChunks = dropped;
-if (readerCount == 0) {
-dropped.forEach(HistoryChunk::releaseEntries);
-removed.forEach(HistoryChunk::releaseEntries);
-droppedChunks = null;
-} else {
-removed.stream().filter(chunk -> chunk.getHeapBytes() == 0).forEach(dropped::add);
-}
-}
+    /** Frees {@code removed} and the earlier dropped chunks, or keeps the spilled ones until no snapshot is open. */
+    private synchronized void releaseChunks(List<HistoryChunk> removed) {
+        List<HistoryChunk> dropped = droppedChunks == null ? new ArrayList<>() : droppedChunks;
+        // Published before the count is read, while the last reader changes the count before it reads the list.
+        droppedChunks = dropped;
+        if (readerCount == 0) {
+            dropped.forEach(HistoryChunk::releaseEntries);
+            removed.forEach(HistoryChunk::releaseEntries);
+            droppedChunks = null;
+        } else {
+            removed.stream().filter(chunk -> chunk.getHeapBytes() == 0).forEach(dropped::add);
+        }
+    }
 
     /** Returns a meaningless value that depends on the cache lines of this object that {@link #touchTail} reads. */
     public final long touchFields() {

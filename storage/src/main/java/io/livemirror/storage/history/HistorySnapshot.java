@@ -53,11 +53,14 @@ public final class HistorySnapshot implements AutoCloseable {
     /** Sets, for each entry newer than {@code timestamp}, the bit {@code value - firstBit} if it is below {@code bitCount}. */
     void setBitsOfNewerEntries(long timestamp, int firstBit, int bitCount, long[] words) {
         for (int chunkIndex = chunks.length - 1; chunkIndex >= 0; chunkIndex--) {
-chunks[chunkIndex].setBitsOfNewerEntries(getEntryCount(chunkIndex), timestamp, firstBit, bitCount, words);
-if (chunks[chunkIndex].getFirstTimestamp() <= timestamp) { return; }
-}}
+            chunks[chunkIndex].setBitsOfNewerEntries(getEntryCount(chunkIndex), timestamp, firstBit, bitCount, words);
+            if (chunks[chunkIndex].getFirstTimestamp() <= timestamp) {
+                return;
+            }
+        }
+    }
 
-public int countNewerEntries(long timestamp) {
+    public int countNewerEntries(long timestamp) {
         int firstChunkIndex = findChunk(timestamp);
         int newerCount = 0;
         for (int chunkIndex = firstChunkIndex; chunkIndex < chunks.length; chunkIndex++) {
@@ -83,18 +86,18 @@ public int countNewerEntries(long timestamp) {
     }
 
     /** Returns the index of the first chunk that may have an entry newer than {@code timestamp}, without reading a file. */
-private int findChunk(long timestamp) {
-int chunkIndex = Math.max(0, chunks.length - 1);
-// Fresh snapshots end near the tail, so the step starts small.
-for (int step = 1; chunkIndex > 0 && chunks[chunkIndex].getFirstTimestamp() > timestamp; ) {
-boolean canSkip = step < chunkIndex && chunks[chunkIndex - step].getFirstTimestamp() > timestamp;
-chunkIndex -= canSkip ? step : 1;
-step = canSkip ? 2 * step : 1;
-}
-return chunks.length > 0 && chunks[chunkIndex].isSpilledThrough(timestamp) ? chunkIndex + 1 : chunkIndex;
-}
+    private int findChunk(long timestamp) {
+        int chunkIndex = Math.max(0, chunks.length - 1);
+        // Fresh snapshots end near the tail, so the step starts small.
+        for (int step = 1; chunkIndex > 0 && chunks[chunkIndex].getFirstTimestamp() > timestamp; ) {
+            boolean canSkip = step < chunkIndex && chunks[chunkIndex - step].getFirstTimestamp() > timestamp;
+            chunkIndex -= canSkip ? step : 1;
+            step = canSkip ? 2 * step : 1;
+        }
+        return chunks.length > 0 && chunks[chunkIndex].isSpilledThrough(timestamp) ? chunkIndex + 1 : chunkIndex;
+    }
 
-@Override
+    @Override
     public void close() {
         log.removeReader();
     }

@@ -1,26 +1,18 @@
 package io.livemirror.storage.maintenance;
 
-import io.livemirror.core.Checksums;
-import io.livemirror.core.file.CheckedFile;
-import io.livemirror.core.io.ReadableFile;
-import io.livemirror.core.memory.Layouts;
 import io.livemirror.storage.history.HistoryChunk;
+import io.livemirror.storage.history.HistoryFile;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.snapshot.RetiredParts.RetiredGroup;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
 /** Moves a source's history from the heap to one local file, which is needed while the horizon stands still. */
 public final class HistorySpillTask implements Task {
-private final SourceContext context;
+    private final SourceContext context;
     private final List<HistoryChunk> chunks = new ArrayList<>();
     private List<HistoryFile.Range> ranges = List.of();
 
@@ -50,10 +42,13 @@ private final SourceContext context;
     public void prepare() throws IOException {
         try (ObjectOutput output = context.objects().createOutput()) {
             ranges = HistoryFile.writeChunks(chunks, output, "spilled history of sourceId=" + context.sourceId());
-}}
+        }
+    }
 
-@Override
-public void install() {
-for (int index = 0; index < chunks.size(); index++) { chunks.get(index).moveTo(ranges.get(index)); }
-}
+    @Override
+    public void install() {
+        for (int index = 0; index < chunks.size(); index++) {
+            chunks.get(index).moveTo(ranges.get(index));
+        }
+    }
 }

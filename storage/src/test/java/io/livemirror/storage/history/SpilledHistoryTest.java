@@ -37,7 +37,8 @@ class SpilledHistoryTest {
                 byte[] buffer = new byte[PackedEntries.computeMaxBytes(count)];
                 random.nextBytes(buffer);
                 byte[] packed = Arrays.copyOf(buffer, PackedEntries.packEntries(entries, count, buffer));
-                assertThat(PackedEntries.unpackEntries(packed, count, entries[0])).isEqualTo(entries);
+                assertThat(PackedEntries.unpackEntries(packed, count, entries[0]))
+                        .isEqualTo(entries);
             }
         }
     }
@@ -66,7 +67,8 @@ class SpilledHistoryTest {
             long[] words = new long[ROW_COUNT / 2 / Long.SIZE];
             chain.undoDeletions(timestamp, ROW_COUNT / 4, ROW_COUNT / 2, words);
             assertThat(BitSet.valueOf(words)).isEqualTo(expectedRows.get(ROW_COUNT / 4, 3 * ROW_COUNT / 4));
-            assertThat(chain.listUntrimmedRows(timestamp, Long.MAX_VALUE, 0, ROW_COUNT)).hasSize(expectedCount);
+            assertThat(chain.listUntrimmedRows(timestamp, Long.MAX_VALUE, 0, ROW_COUNT))
+                    .hasSize(expectedCount);
         }
     }
 
@@ -92,7 +94,8 @@ class SpilledHistoryTest {
         Reference.reachabilityFence(chunks);
     }
 
-    private static long spillChunks(HistoryLog log, SpillDirectory spills, List<HistoryChunk> chunks) throws IOException {
+    private static long spillChunks(HistoryLog log, SpillDirectory spills, List<HistoryChunk> chunks)
+            throws IOException {
         log.collectHeapChunks(chunks);
         try (ObjectOutput output = spills.createOutput()) {
             List<HistoryFile.Range> ranges = HistoryFile.writeChunks(chunks, output, "history");
