@@ -1,6 +1,5 @@
 package io.livemirror.execution.aggregate;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.aggregate.ScanAggregate.Shape;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,8 @@ final class AggregateCache {
         Query query = null;
         double smallestShift = MAX_BOUND_SHIFT_MICROS;
         for (Query candidate : candidates) {
-            double shift = measureShift(candidate.timeRange, aggregate.timeRange(), TimeUnit.NANOSECONDS.toMicros(candidate.keptNanos));
+            double shift = measureShift(
+                    candidate.timeRange, aggregate.timeRange(), TimeUnit.NANOSECONDS.toMicros(candidate.keptNanos));
             if (shift <= smallestShift) {
                 query = candidate;
                 smallestShift = shift;
@@ -115,20 +116,23 @@ final class AggregateCache {
         if (!isRepeated || nowNanos - query.lastUseNanos >= MIN_INTERVAL_NANOS) {
             query.lastRun =
                     new Run(isRepeated ? nowNanos - query.lastUseNanos : 0, query.changedRowCount.sumThenReset());
-            query.lastUseNanos = nowNanos; query.keptNanos = 0;
+            query.lastUseNanos = nowNanos;
+            query.keptNanos = 0;
         }
         queriesByLastUse.addLast(query);
         return isRepeated && query.isUsable() ? query : null;
     }
 
     /** A bound is constant, or follows {@code now()} and has then moved by about {@code keptMicros}. */
-private static double measureShift(@Nullable ColumnRange previous, @Nullable ColumnRange current, long keptMicros) {
+    private static double measureShift(@Nullable ColumnRange previous, @Nullable ColumnRange current, long keptMicros) {
         if (previous == null || current == null || previous.column() != current.column()) {
             return previous == null && current == null ? 0 : Double.POSITIVE_INFINITY;
         }
         double lowerShift = (double) current.lower() - (double) previous.lower();
-double upperShift = (double) current.upper() - (double) previous.upper();
-return Math.max(Math.min(Math.abs(lowerShift), Math.abs(lowerShift - keptMicros)), Math.min(Math.abs(upperShift), Math.abs(upperShift - keptMicros)));
+        double upperShift = (double) current.upper() - (double) previous.upper();
+        return Math.max(
+                Math.min(Math.abs(lowerShift), Math.abs(lowerShift - keptMicros)),
+                Math.min(Math.abs(upperShift), Math.abs(upperShift - keptMicros)));
     }
 
     /** Keeps a quarter of the memory free, for the query that is about to run. */
@@ -158,18 +162,18 @@ return Math.max(Math.min(Math.abs(lowerShift), Math.abs(lowerShift - keptMicros)
         /** Storage does not keep the deletions of a longer interval, so a refresh would be a scan. */
         private static final long MAX_REFRESHED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
         /** Storage keeps deletions for 6 s, which must include the first refresh after a missed run. */
-private static final long MAX_WATCHED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5_200);
+        private static final long MAX_WATCHED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5_200);
 
-/** Fewer changes cost under a millisecond. */
+        /** Fewer changes cost under a millisecond. */
         private static final int MIN_REFRESHED_ROW_COUNT = 20_000;
 
         private static final int SCANNED_ROWS_PER_CHANGED_ROW = 40;
 
         private final long intervalNanos;
         private final long changedRowCount;
-private final AtomicBoolean isWatched = new AtomicBoolean();
+        private final AtomicBoolean isWatched = new AtomicBoolean();
 
-private Run(long intervalNanos, long changedRowCount) {
+        private Run(long intervalNanos, long changedRowCount) {
             this.intervalNanos = intervalNanos;
             this.changedRowCount = changedRowCount;
         }
@@ -192,11 +196,15 @@ private Run(long intervalNanos, long changedRowCount) {
         }
 
         /** Returns true once for a run of a periodic query. */
-boolean tryClaimWatch() { return intervalNanos > 0 && intervalNanos <= MAX_WATCHED_INTERVAL_NANOS && !isWatched.getAndSet(true); }
+        boolean tryClaimWatch() {
+            return intervalNanos > 0 && intervalNanos <= MAX_WATCHED_INTERVAL_NANOS && !isWatched.getAndSet(true);
+        }
 
-long getIntervalNanos() { return intervalNanos; }
+        long getIntervalNanos() {
+            return intervalNanos;
+        }
 
-long getRefreshDelayNanos() {
+        long getRefreshDelayNanos() {
             return intervalNanos - REFRESH_LEAD_NANOS;
         }
     }
@@ -214,9 +222,8 @@ long getRefreshDelayNanos() {
         private @Nullable ColumnRange timeRange;
         private volatile long lastUseNanos;
 
-/** For how long after the last run refreshes have kept the partials current. */
-private volatile long keptNanos;
-
+        /** For how long after the last run refreshes have kept the partials current. */
+        private volatile long keptNanos;
 
         private long standbyNumber;
         private long standbyNanos;
@@ -236,9 +243,11 @@ private volatile long keptNanos;
         }
 
         /** Records a refresh that replaces a missed run. */
-void recordMissedRun() { keptNanos = clock.getMonotonicNanos() - lastUseNanos; }
+        void recordMissedRun() {
+            keptNanos = clock.getMonotonicNanos() - lastUseNanos;
+        }
 
-synchronized long getStandbyNumber() {
+        synchronized long getStandbyNumber() {
             return standbyNumber;
         }
 

@@ -61,13 +61,13 @@ public sealed class CacheRefresh permits MissedRunRefresh {
     }
 
     /** Returns what keeps the aggregates current if the query's next run does not come, or null if it is not periodic. */
-public @Nullable MissedRunRefresh claimMissedRunRefresh(Map<Integer, String> standbyNamesById) {
-Map<Integer, String> namesById = new LinkedHashMap<>(sourceNamesById);
-namesById.putAll(standbyNamesById);
-return run.tryClaimWatch() ? new MissedRunRefresh(aggregate, query, namesById) : null;
-}
+    public @Nullable MissedRunRefresh claimMissedRunRefresh(Map<Integer, String> standbyNamesById) {
+        Map<Integer, String> namesById = new LinkedHashMap<>(sourceNamesById);
+        namesById.putAll(standbyNamesById);
+        return run.tryClaimWatch() ? new MissedRunRefresh(aggregate, query, namesById) : null;
+    }
 
-/** Returns how long after the query's last run the refresh should start. */
+    /** Returns how long after the query's last run the refresh should start. */
     public long getDelayNanos() {
         return standbyNumber > 0 ? STANDBY_DELAY_NANOS : run.getRefreshDelayNanos();
     }

@@ -36,7 +36,7 @@ final class CachedScan implements MorselSource {
     private final PartialLayout layout;
     private final List<Morsel> morsels = new ArrayList<>();
     private volatile long lastRetentionNanos = System.nanoTime();
-private volatile boolean hasLackedDeletions;
+    private volatile boolean hasLackedDeletions;
 
     private record Morsel(
             PinnedSource source,
@@ -112,9 +112,11 @@ private volatile boolean hasLackedDeletions;
     }
 
     /** Returns whether a partial was scanned again because its deletions were too many, or no longer kept. */
-boolean hasLackedDeletions() { return hasLackedDeletions; }
+    boolean hasLackedDeletions() {
+        return hasLackedDeletions;
+    }
 
-/** The state of one thread. */
+    /** The state of one thread. */
     private final class PartialReader {
         private final PartialUpdater updater =
                 new PartialUpdater(aggregate, layout, query, this::checkProgress, context);
@@ -201,8 +203,11 @@ boolean hasLackedDeletions() { return hasLackedDeletions; }
                 }
                 return;
             }
-            if (failure == PartialUpdater.Failure.UNAVAILABLE) { hasLackedDeletions = true; }
-partial.content = null; boolean splits = failure == PartialUpdater.Failure.INEXACT
+            if (failure == PartialUpdater.Failure.UNAVAILABLE) {
+                hasLackedDeletions = true;
+            }
+            partial.content = null;
+            boolean splits = failure == PartialUpdater.Failure.INEXACT
                     || query.getLastRun().isInfrequent();
             List<CachedPartial> parts = partial.splitRange(
                     morsel.history,

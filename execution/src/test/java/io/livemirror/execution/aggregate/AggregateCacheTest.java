@@ -248,52 +248,66 @@ class AggregateCacheTest {
     }
 
     @ParameterizedTest
-@CsvSource({"false, 0", "true, 0", "true, 1000000"})
-void refreshesKeepAQueryThatMissesItsRunsForMinutes(boolean isRefreshed, long boundMicrosPerSecond) {
-AtomicLong nowNanos = new AtomicLong();
-AggregateCache cache = new AggregateCache(1 << 28, createClock(nowNanos));
-ModelTable table = new ModelTable(7);
-table.commitChanges(20_000, 0);
-MissedRunRefresh refresh = null;
-for (int second = 0; second <= 300; second++) {
-nowNanos.set(second * 1_000_000_000L);
-Aggregate node = createAggregate(ExpressionResolver.resolveOperator("<", ModelTable.TIME, Literal.ofLong(DataType.TIMESTAMPTZ, 5_000_000 + second * boundMicrosPerSecond)), List.of(2), CALLS.subList(0, 2));
-ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
-List<PinnedSource> sources = List.of(table.pinSource(1, table.commitChanges(30, 20)));
-ThreadedContext context = new ThreadedContext(1 << 30, directory);
-if (second == 0) { cache.findQuery(aggregate); } else if (second == 1) {
-AggregateCache.Query query = cache.findQuery(aggregate);
-context.runPipeline(new CachedScan(aggregate, query, sources, context), () -> _ -> {});
-refresh = new CacheRefresh(aggregate, query, sources).claimMissedRunRefresh(Map.of());
-} else if (second == 300) {
-AggregateCache.Query query = cache.findQuery(aggregate);
-assertThat(query != null).isEqualTo(isRefreshed);
-if (isRefreshed) {
-assertThat(formatRows(Aggregations.tryRunCached(node, aggregate, query, sources, context), node)).isEqualTo(scanRows(node, sources));
-assertThat(context.getCounter("Row groups scanned")).isZero();
-}
-} else if (isRefreshed) { refresh.refreshSource(sources.getFirst(), context); }
-}
-assertThat(refresh.isObsolete()).isTrue();
-}
+    @CsvSource({"false, 0", "true, 0", "true, 1000000"})
+    void refreshesKeepAQueryThatMissesItsRunsForMinutes(boolean isRefreshed, long boundMicrosPerSecond) {
+        AtomicLong nowNanos = new AtomicLong();
+        AggregateCache cache = new AggregateCache(1 << 28, createClock(nowNanos));
+        ModelTable table = new ModelTable(7);
+        table.commitChanges(20_000, 0);
+        MissedRunRefresh refresh = null;
+        for (int second = 0; second <= 300; second++) {
+            nowNanos.set(second * 1_000_000_000L);
+            Aggregate node = createAggregate(
+                    ExpressionResolver.resolveOperator(
+                            "<",
+                            ModelTable.TIME,
+                            Literal.ofLong(DataType.TIMESTAMPTZ, 5_000_000 + second * boundMicrosPerSecond)),
+                    List.of(2),
+                    CALLS.subList(0, 2));
+            ScanAggregate aggregate = ScanAggregate.tryCreate(node, EvaluationContext.UTC);
+            List<PinnedSource> sources = List.of(table.pinSource(1, table.commitChanges(30, 20)));
+            ThreadedContext context = new ThreadedContext(1 << 30, directory);
+            if (second == 0) {
+                cache.findQuery(aggregate);
+            } else if (second == 1) {
+                AggregateCache.Query query = cache.findQuery(aggregate);
+                context.runPipeline(new CachedScan(aggregate, query, sources, context), () -> _ -> {});
+                refresh = new CacheRefresh(aggregate, query, sources).claimMissedRunRefresh(Map.of());
+            } else if (second == 300) {
+                AggregateCache.Query query = cache.findQuery(aggregate);
+                assertThat(query != null).isEqualTo(isRefreshed);
+                if (isRefreshed) {
+                    assertThat(formatRows(Aggregations.tryRunCached(node, aggregate, query, sources, context), node))
+                            .isEqualTo(scanRows(node, sources));
+                    assertThat(context.getCounter("Row groups scanned")).isZero();
+                }
+            } else if (isRefreshed) {
+                refresh.refreshSource(sources.getFirst(), context);
+            }
+        }
+        assertThat(refresh.isObsolete()).isTrue();
+    }
 
-@Test
-void refreshesOfMissedRunsStopOnceTheyAreScans() {
-AggregateCache cache = new AggregateCache(1 << 28, Clock.SYSTEM);
-ModelTable table = new ModelTable(8);
-ScanAggregate aggregate = ScanAggregate.tryCreate(createAggregate(null, List.of(2), CALLS.subList(0, 2)), EvaluationContext.UTC);
-cache.findQuery(aggregate);
-AggregateCache.Query query = cache.findQuery(aggregate);
-new CacheRefresh(aggregate, query, List.of()).refreshSource(table.pinSource(1, table.commitChanges(5000, 0)), new ThreadedContext(1 << 30, directory));
-MissedRunRefresh refresh = new MissedRunRefresh(aggregate, query, Map.of());
-for (int index = 0; index < 4; index++) {
-ThreadedContext context = new ThreadedContext(1 << 30, directory);
-refresh.refreshSource(table.pinSource(1, table.commitChanges(5000, 8000)), context);
-assertThat(context.getCounter("Row groups scanned") > 0).isEqualTo(index < 2);
-}
-}
+    @Test
+    void refreshesOfMissedRunsStopOnceTheyAreScans() {
+        AggregateCache cache = new AggregateCache(1 << 28, Clock.SYSTEM);
+        ModelTable table = new ModelTable(8);
+        ScanAggregate aggregate =
+                ScanAggregate.tryCreate(createAggregate(null, List.of(2), CALLS.subList(0, 2)), EvaluationContext.UTC);
+        cache.findQuery(aggregate);
+        AggregateCache.Query query = cache.findQuery(aggregate);
+        new CacheRefresh(aggregate, query, List.of())
+                .refreshSource(
+                        table.pinSource(1, table.commitChanges(5000, 0)), new ThreadedContext(1 << 30, directory));
+        MissedRunRefresh refresh = new MissedRunRefresh(aggregate, query, Map.of());
+        for (int index = 0; index < 4; index++) {
+            ThreadedContext context = new ThreadedContext(1 << 30, directory);
+            refresh.refreshSource(table.pinSource(1, table.commitChanges(5000, 8000)), context);
+            assertThat(context.getCounter("Row groups scanned") > 0).isEqualTo(index < 2);
+        }
+    }
 
-@Test
+    @Test
     void memoryStaysWithinLimit() {
         long limitBytes = 200_000;
         AggregateCache cache = new AggregateCache(limitBytes, Clock.SYSTEM);
