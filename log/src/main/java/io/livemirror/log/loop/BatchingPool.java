@@ -1,14 +1,12 @@
 package io.livemirror.log.loop;
 
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.Deque;
 import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.time.ChangeStage;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,12 +45,19 @@ public final class BatchingPool implements Executor, AutoCloseable {
     }
 
     @Override
-    public void execute(Runnable action) { submitTask(action, false); }
+    public void execute(Runnable action) {
+        submitTask(action, false);
+    }
 
-/** Queues {@code action} before all other tasks if {@code isFirst}, and else after them. */
-public void submitTask(Runnable action, boolean isFirst) { queuedTaskCount.incrementAndGet();
-Task task = new Task(action, System.nanoTime());
-if (isFirst) { tasks.addFirst(task); } else { tasks.addLast(task); }
+    /** Queues {@code action} before all other tasks if {@code isFirst}, and else after them. */
+    public void submitTask(Runnable action, boolean isFirst) {
+        queuedTaskCount.incrementAndGet();
+        Task task = new Task(action, System.nanoTime());
+        if (isFirst) {
+            tasks.addFirst(task);
+        } else {
+            tasks.addLast(task);
+        }
         if (awakeWorkerCount.get() == 0) {
             wakeWorkers(1);
         }

@@ -1,8 +1,5 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.cluster.source.replay.ReplayThreads;
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.IngestListener;
@@ -12,6 +9,7 @@ import io.livemirror.cluster.source.SenderLink;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.pin.ClusterPins;
+import io.livemirror.cluster.source.replay.ReplayThreads;
 import io.livemirror.cluster.source.watermark.LagAnalyzer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -30,6 +28,8 @@ import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -114,19 +114,32 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 writeExecutor,
                 readExecutor);
         node = new SourceNode(
-                options, environment, transport, catalogs, storage, new ReplayPools(replayPool, catchUpExecutor), restoreExecutor); }
+                options,
+                environment,
+                transport,
+                catalogs,
+                storage,
+                new ReplayPools(replayPool, catchUpExecutor),
+                restoreExecutor);
+    }
 
-private record ReplayPools(BatchingPool replayPool, ExecutorService catchUpExecutor) implements ReplayThreads {
-private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private record ReplayPools(BatchingPool replayPool, ExecutorService catchUpExecutor) implements ReplayThreads {
+        private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-@Override
-public void executeTask(Priority priority, Runnable task) {
-if (priority == Priority.CATCH_UP) { catchUpExecutor.execute(task); } else { replayPool.submitTask(task, priority == Priority.OLDEST); }
-}
+        @Override
+        public void executeTask(Priority priority, Runnable task) {
+            if (priority == Priority.CATCH_UP) {
+                catchUpExecutor.execute(task);
+            } else {
+                replayPool.submitTask(task, priority == Priority.OLDEST);
+            }
+        }
 
-@Override
-public long getThreadCpuNanos() { return THREADS.getCurrentThreadCpuTime(); }
-}
+        @Override
+        public long getThreadCpuNanos() {
+            return THREADS.getCurrentThreadCpuTime();
+        }
+    }
 
     /**
      * Recovers the log and starts the threads.

@@ -1,9 +1,5 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.cluster.source.replay.ReplayThreads;
-import io.livemirror.cluster.source.replay.ReplayPacer;
-import java.util.Comparator;
-import java.util.Collections;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.Placement;
@@ -26,7 +22,9 @@ import io.livemirror.cluster.source.ingest.LocalStream;
 import io.livemirror.cluster.source.object.ObjectService;
 import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.cluster.source.replay.ReplayEnvironment;
+import io.livemirror.cluster.source.replay.ReplayPacer;
 import io.livemirror.cluster.source.replay.ReplaySession;
+import io.livemirror.cluster.source.replay.ReplayThreads;
 import io.livemirror.cluster.source.watermark.WatermarkExchange;
 import io.livemirror.cluster.source.watermark.WatermarkTable;
 import io.livemirror.core.error.LivemirrorException;
@@ -44,6 +42,8 @@ import io.livemirror.storage.StorageEngine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +79,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private final IngestEnvironment ingestEnvironment;
     private final IntHashSet restoringSourceIds = new IntHashSet();
     private final IntHashSet backloggedSourceIds = new IntHashSet();
-private final ObjectService objects;
+    private final ObjectService objects;
     private final Set<SenderLink> senderLinks = new LinkedHashSet<>();
 
     private final SortedMap<Integer, SourceReplica> replicas = new TreeMap<>();
@@ -112,13 +112,14 @@ private final ObjectService objects;
                 .allMatch(source -> source.placement().logNodeIds().size() > 1);
         log = new ReplicatedLog(environment, transport, options.log(), replicated);
         pins = new ClusterPins(transport, clock, catalog.nodes().keySet(), this, storage, restoreExecutor);
-exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace(), pins);
-replayEnvironment = new ReplayEnvironment(
+        exchange = new WatermarkExchange(transport, clock, logExecutor, catalog, options.horizonGrace(), pins);
+        replayEnvironment = new ReplayEnvironment(
                 storage,
                 clock,
                 environment.random(),
                 logExecutor,
-                replayThreads, new ReplayPacer(exchange.getTable(), clock),
+                replayThreads,
+                new ReplayPacer(exchange.getTable(), clock),
                 restoreExecutor,
                 environment.readExecutor(),
                 options.checkpointInterval(),
@@ -214,7 +215,7 @@ replayEnvironment = new ReplayEnvironment(
     /** Runs one cycle, and returns the nanoseconds until the next one is due without new input. */
     public long runCycle() {
         long logDelayNanos = Math.min(replayEnvironment.pacer().runCycle(), log.runCycle());
-logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
+        logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
         long[] pinnedTimestamps = pins.findRetainedTimestamps();
         if (pinnedTimestamps != null) {
             objects.setPinnedTimestamps(pinnedTimestamps);
@@ -367,18 +368,21 @@ logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
     }
 
     /** Records whether a replica has a backlog, and returns whether it has the oldest watermark of those that do. */
-boolean updateBacklog(int sourceId, boolean hasBacklog) {
-if (!hasBacklog) { backloggedSourceIds.remove(sourceId); return false; }
-backloggedSourceIds.add(sourceId);
-return sourceId == Collections.min(backloggedSourceIds, Comparator.comparingLong(this::getServedWatermark));
-}
+    boolean updateBacklog(int sourceId, boolean hasBacklog) {
+        if (!hasBacklog) {
+            backloggedSourceIds.remove(sourceId);
+            return false;
+        }
+        backloggedSourceIds.add(sourceId);
+        return sourceId == Collections.min(backloggedSourceIds, Comparator.comparingLong(this::getServedWatermark));
+    }
 
-private long getServedWatermark(int sourceId) {
-SourceStore store = stores.get(sourceId);
-return store == null ? Long.MAX_VALUE : store.getWatermark();
-}
+    private long getServedWatermark(int sourceId) {
+        SourceStore store = stores.get(sourceId);
+        return store == null ? Long.MAX_VALUE : store.getWatermark();
+    }
 
-boolean hasRestoringReplica() {
+    boolean hasRestoringReplica() {
         return !restoringSourceIds.isEmpty();
     }
 

@@ -1,7 +1,5 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.cluster.source.replay.StarvationDetector;
-import io.livemirror.cluster.source.replay.ReplayThreads.Priority;
 import io.livemirror.cluster.catalog.Placement;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
@@ -14,6 +12,8 @@ import io.livemirror.cluster.source.ingest.IngestCoordinator;
 import io.livemirror.cluster.source.ingest.LogTail;
 import io.livemirror.cluster.source.replay.CommittedLog;
 import io.livemirror.cluster.source.replay.ReplaySession;
+import io.livemirror.cluster.source.replay.ReplayThreads.Priority;
+import io.livemirror.cluster.source.replay.StarvationDetector;
 import io.livemirror.cluster.source.watermark.LagTrace;
 import io.livemirror.cluster.source.watermark.ReplicaReport;
 import io.livemirror.core.error.LivemirrorException;
@@ -71,7 +71,7 @@ final class SourceReplica {
     private final CheckpointFailures checkpointFailures;
     private final HorizonGrace horizonGrace;
     private final StallMonitor stalls;
-private final StarvationDetector starvation = new StarvationDetector();
+    private final StarvationDetector starvation = new StarvationDetector();
     private SourceDefinition definition;
 
     private @Nullable ReplaySession session;
@@ -215,7 +215,7 @@ private final StarvationDetector starvation = new StarvationDetector();
                         || (control != null
                                 && node.getClock().getMicros() - smallBacklogMicros < LEADER_BACKLOG_TIMEOUT_MICROS));
         updateStarvation(backlogBytes);
-updateReplayPriority(isUpToDate || control != null);
+        updateReplayPriority(isUpToDate || control != null);
         long submittedIndex = session == null ? group.getCommitIndex() : session.getSubmittedIndex();
         checkpointFailures.followSession(session);
         group.setApplicationState(computeApplicationState(), submittedIndex);
@@ -228,14 +228,22 @@ updateReplayPriority(isUpToDate || control != null);
     }
 
     /** A source that is staged or below the horizon is in no default snapshot, so no other source yields to it. */
-private void updateStarvation(long backlogBytes) {
-long watermarkMicros = publishedStore == null ? SourceStore.NO_TIMESTAMP : publishedStore.getWatermark();
-boolean hasBacklog = session != null && publishedStore != null && !session.isDelayed() && !definition.staged()
-&& watermarkMicros >= node.getExchange().getHorizonMicros() && ingest.hasBacklog(backlogBytes);
-starvation.addSample(node.getClock().getMicros(), hasBacklog, watermarkMicros, session == null ? 0 : session.getWorkMicros());
-}
+    private void updateStarvation(long backlogBytes) {
+        long watermarkMicros = publishedStore == null ? SourceStore.NO_TIMESTAMP : publishedStore.getWatermark();
+        boolean hasBacklog = session != null
+                && publishedStore != null
+                && !session.isDelayed()
+                && !definition.staged()
+                && watermarkMicros >= node.getExchange().getHorizonMicros()
+                && ingest.hasBacklog(backlogBytes);
+        starvation.addSample(
+                node.getClock().getMicros(),
+                hasBacklog,
+                watermarkMicros,
+                session == null ? 0 : session.getWorkMicros());
+    }
 
-/** {@code isAwaited} means that queries or a sender wait for the replay. */
+    /** {@code isAwaited} means that queries or a sender wait for the replay. */
     private void updateReplayPriority(boolean isAwaited) {
         long nowMicros = node.getClock().getMicros();
         if (isUpToDate || (session == null && !isAssignedToServe())) {
@@ -244,8 +252,9 @@ starvation.addSample(node.getClock().getMicros(), hasBacklog, watermarkMicros, s
             catchUpStartMicros = Math.min(catchUpStartMicros, nowMicros);
         }
         boolean isLive = isAwaited || catchUpStartMicros < nowMicros - LOW_PRIORITY_TIMEOUT_MICROS;
-boolean isOldest = node.updateBacklog(definition.id(), isAwaited && starvation.hasBacklog());
-if (session != null) { session.setPriority(isOldest ? Priority.OLDEST : isLive ? Priority.NORMAL : Priority.CATCH_UP);
+        boolean isOldest = node.updateBacklog(definition.id(), isAwaited && starvation.hasBacklog());
+        if (session != null) {
+            session.setPriority(isOldest ? Priority.OLDEST : isLive ? Priority.NORMAL : Priority.CATCH_UP);
         }
     }
 
@@ -431,7 +440,8 @@ if (session != null) { session.setPriority(isOldest ? Priority.OLDEST : isLive ?
                 saved.sequence(),
                 saved.watermarkMicros(),
                 committed.getState().catalogVersion(),
-                ingest.hasSender(), starvation.isStarved(),
+                ingest.hasSender(),
+                starvation.isStarved(),
                 publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
                 error == null ? stallError : error,
                 isCorruptionError,

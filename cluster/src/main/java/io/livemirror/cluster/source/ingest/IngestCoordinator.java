@@ -126,14 +126,15 @@ public final class IngestCoordinator {
     }
 
     /** Returns whether a quarter of a sender's window waits here, for the log or with {@code replayBacklogBytes} for replay. */
-public boolean hasBacklog(long replayBacklogBytes) {
-RemoteStream stream = findCurrentStream();
-long queuedBytes = stream != null ? stream.getQueuedBytes() : local != null ? local.getQueuedBytes() : 0;
-long unsavedBytes = group.getLog().countBytes(group.getCommitIndex(), group.getLog().getLastIndex());
-return queuedBytes + unsavedBytes + replayBacklogBytes >= RemoteStream.computeWindowBytes(group) / 4;
-}
+    public boolean hasBacklog(long replayBacklogBytes) {
+        RemoteStream stream = findCurrentStream();
+        long queuedBytes = stream != null ? stream.getQueuedBytes() : local != null ? local.getQueuedBytes() : 0;
+        long unsavedBytes =
+                group.getLog().countBytes(group.getCommitIndex(), group.getLog().getLastIndex());
+        return queuedBytes + unsavedBytes + replayBacklogBytes >= RemoteStream.computeWindowBytes(group) / 4;
+    }
 
-public boolean hasSender() {
+    public boolean hasSender() {
         RemoteStream stream = findCurrentStream();
         return group.isLeader() && (stream != null ? stream.isConnected() : local != null && local.isOpened());
     }

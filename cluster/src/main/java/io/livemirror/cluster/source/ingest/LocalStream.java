@@ -93,9 +93,11 @@ public final class LocalStream implements IngestStream {
         inputListener = newInputListener;
     }
 
-    long getQueuedBytes() { return queuedBytes.get(); }
+    long getQueuedBytes() {
+        return queuedBytes.get();
+    }
 
-boolean isOpened() {
+    boolean isOpened() {
         return openTerm > 0;
     }
 

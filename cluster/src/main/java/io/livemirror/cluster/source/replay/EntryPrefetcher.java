@@ -47,7 +47,7 @@ final class EntryPrefetcher {
     private final Queue<Result> results = new ArrayDeque<>();
     private final Queue<Task> tasks = new ArrayDeque<>();
     private long requestedIndex;
-private long taskMicros;
+    private long taskMicros;
 
     /** The decoded body of the entry with {@code index}, {@code term} and {@code digest}, and what was found for it. */
     record Result(long index, long term, long digest, ChangeBatch batch, Prefetch prefetch) {}
@@ -129,8 +129,8 @@ private long taskMicros;
             tasks.add(task);
             environment.prefetchExecutor().execute(() -> {
                 long startMicros = environment.clock().getMicros();
-List<Result> taskResults = prefetchEntries(store, requests);
-long durationMicros = environment.clock().getMicros() - startMicros;
+                List<Result> taskResults = prefetchEntries(store, requests);
+                long durationMicros = environment.clock().getMicros() - startMicros;
                 environment.logExecutor().execute(() -> finishTask(task, taskResults, durationMicros));
             });
         }
@@ -143,10 +143,12 @@ long durationMicros = environment.clock().getMicros() - startMicros;
     }
 
     /** Returns the mean time for which each of the parallel tasks has run. */
-long getWorkMicros() { return taskMicros / MAX_TASK_COUNT; }
+    long getWorkMicros() {
+        return taskMicros / MAX_TASK_COUNT;
+    }
 
-private void finishTask(Task task, List<Result> taskResults, long durationMicros) {
-taskMicros += durationMicros;
+    private void finishTask(Task task, List<Result> taskResults, long durationMicros) {
+        taskMicros += durationMicros;
         task.results = taskResults;
         while (!tasks.isEmpty() && tasks.element().results != null) {
             results.addAll(Objects.requireNonNull(tasks.remove().results));

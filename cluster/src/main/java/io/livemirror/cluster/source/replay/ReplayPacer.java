@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.replay;
 
-import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.watermark.WatermarkTable;
@@ -70,10 +69,10 @@ public final class ReplayPacer {
     }
 
     boolean isActive() {
-return starved != null;
-}
+        return starved != null;
+    }
 
-/**
+    /**
      * Returns whether an entry that takes a source's watermark from {@code fromMicros} to {@code toMicros} may be replayed.
      * Otherwise {@code advanceListener} runs when the answer may have changed.
      */

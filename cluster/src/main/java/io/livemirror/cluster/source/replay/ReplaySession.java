@@ -55,7 +55,7 @@ public final class ReplaySession {
 
     private final EntryPrefetcher prefetcher;
     private final PacedEntries pacedEntries;
-private final BatchAssembler assembler;
+    private final BatchAssembler assembler;
     private final CheckpointSchedule schedule;
     private final FirstCheckpointGuard guard;
     private final Consumer<GarbageObjects> garbageConsumer;
@@ -102,7 +102,7 @@ private final BatchAssembler assembler;
         assembler = new BatchAssembler(
                 environment.largeBatchMemory(), () -> environment.logExecutor().execute(group::markChanged));
         prefetcher = new EntryPrefetcher(group, environment);
-pacedEntries = new PacedEntries(group, environment.pacer());
+        pacedEntries = new PacedEntries(group, environment.pacer());
         schedule = new CheckpointSchedule(environment, committed, group);
         guard = new FirstCheckpointGuard(group.getGroupId(), environment, committed, this::recordCheckpointFailure);
         restoredName = committed.findCheckpointName();
@@ -127,7 +127,7 @@ pacedEntries = new PacedEntries(group, environment.pacer());
         updateUploader(control);
         long prefetchedIndex = prefetcher.advancePrefetch(store, tail, submittedIndex, appliedIndex);
         long admittedIndex = pacedEntries.admitEntries(submittedIndex, submittedState, committed.getBoundaryIndex());
-submitEntries(Math.min(prefetchedIndex, admittedIndex));
+        submitEntries(Math.min(prefetchedIndex, admittedIndex));
         entryShare.shrinkTo(reader.discardLoadedEntries() + countExcessBytes(submittedIndex));
         if (clock.getMicros() >= nextTickMicros && !replayer.hasPendingTick()) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
@@ -157,13 +157,19 @@ submitEntries(Math.min(prefetchedIndex, admittedIndex));
         schedule.setBackupWait(waitMicros);
     }
 
-    public void setPriority(ReplayThreads.Priority priority) { replayer.setPriority(priority); }
+    public void setPriority(ReplayThreads.Priority priority) {
+        replayer.setPriority(priority);
+    }
 
-/** Returns whether the {@link ReplayPacer} delays an entry. */
-public boolean isDelayed() { return pacedEntries.isDelayed(); }
+    /** Returns whether the {@link ReplayPacer} delays an entry. */
+    public boolean isDelayed() {
+        return pacedEntries.isDelayed();
+    }
 
-/** Returns the total time for which this replica's replay and prefetch have worked. */
-public long getWorkMicros() { return TimeUnit.NANOSECONDS.toMicros(replayer.getCpuNanos()) + prefetcher.getWorkMicros(); }
+    /** Returns the total time for which this replica's replay and prefetch have worked. */
+    public long getWorkMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(replayer.getCpuNanos()) + prefetcher.getWorkMicros();
+    }
 
     /** Returns the store once it holds everything that was saved before its restore began, or else null. */
     public @Nullable SourceStore findCurrentStore() {

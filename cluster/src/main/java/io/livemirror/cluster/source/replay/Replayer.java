@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.replay;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ final class Replayer implements StoreListener {
     private final Executor executor;
     private final Queue<Work> queuedWork = new ArrayDeque<>();
     private final AtomicBoolean runScheduled = new AtomicBoolean();
-private final AtomicLong cpuNanos = new AtomicLong();
+    private final AtomicLong cpuNanos = new AtomicLong();
     private @Nullable SourceStore store;
     private volatile ReplayThreads.Priority priority = ReplayThreads.Priority.CATCH_UP;
     private volatile boolean hasPendingTick;
@@ -95,8 +95,8 @@ private final AtomicLong cpuNanos = new AtomicLong();
         this.sourceId = sourceId;
         this.environment = environment;
         this.listener = listener;
-        executor = new SerialExecutor(
-                task -> environment.replayThreads().executeTask(priority, () -> runMeasured(task)));
+        executor =
+                new SerialExecutor(task -> environment.replayThreads().executeTask(priority, () -> runMeasured(task)));
         appliedIndex = restoredIndex;
     }
 
@@ -119,15 +119,19 @@ private final AtomicLong cpuNanos = new AtomicLong();
         });
     }
 
-    void setPriority(ReplayThreads.Priority newPriority) { priority = newPriority; }
+    void setPriority(ReplayThreads.Priority newPriority) {
+        priority = newPriority;
+    }
 
-long getCpuNanos() { return cpuNanos.get(); }
+    long getCpuNanos() {
+        return cpuNanos.get();
+    }
 
-private void runMeasured(Runnable task) {
-long startNanos = environment.replayThreads().getThreadCpuNanos();
-task.run();
-cpuNanos.addAndGet(environment.replayThreads().getThreadCpuNanos() - startNanos);
-}
+    private void runMeasured(Runnable task) {
+        long startNanos = environment.replayThreads().getThreadCpuNanos();
+        task.run();
+        cpuNanos.addAndGet(environment.replayThreads().getThreadCpuNanos() - startNanos);
+    }
 
     void submit(Work work) {
         execute(_ -> queuedWork.add(work));

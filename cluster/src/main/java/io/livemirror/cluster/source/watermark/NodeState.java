@@ -28,7 +28,7 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
     private static final int HAS_SENDER = 4;
     private static final int CORRUPTION_ERROR = 8;
     private static final int HAS_TRACE = 16;
-private static final int STARVED = 32;
+    private static final int STARVED = 32;
     private static final List<LagStage> STAGES = List.of(LagStage.values());
 
     byte[] encode() {
@@ -38,7 +38,8 @@ private static final int STARVED = 32;
         for (ReplicaReport replica : replicas) {
             int flags = (replica.serving() ? SERVING : 0)
                     | (replica.finished() ? FINISHED : 0)
-                    | (replica.hasSender() ? HAS_SENDER : 0) | (replica.isStarved() ? STARVED : 0)
+                    | (replica.hasSender() ? HAS_SENDER : 0)
+                    | (replica.isStarved() ? STARVED : 0)
                     | (replica.isCorruptionError() ? CORRUPTION_ERROR : 0)
                     | (replica.trace() != null ? HAS_TRACE : 0);
             putNumbers(target, flags, replica.sourceId(), replica.leaderNodeId(), replica.recoveryEpoch());
@@ -93,7 +94,8 @@ private static final int STARVED = 32;
                     getNumber(source),
                     state.getTime(source),
                     getNumber(source),
-                    (flags & HAS_SENDER) != 0, (flags & STARVED) != 0,
+                    (flags & HAS_SENDER) != 0,
+                    (flags & STARVED) != 0,
                     getNumber(source),
                     errorsBySourceId.get(sourceId),
                     (flags & CORRUPTION_ERROR) != 0,

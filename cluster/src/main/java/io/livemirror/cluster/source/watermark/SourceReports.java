@@ -96,11 +96,15 @@ final class SourceReports {
     }
 
     /** Returns whether the most advanced replica, which the sender follows, is starved. */
-boolean isStarved() {
-return reports.values().stream().filter(ReplicaReport::serving).max(PROGRESS_ORDER).filter(report -> report.isStarved() && !report.finished()).isPresent();
-}
+    boolean isStarved() {
+        return reports.values().stream()
+                .filter(ReplicaReport::serving)
+                .max(PROGRESS_ORDER)
+                .filter(report -> report.isStarved() && !report.finished())
+                .isPresent();
+    }
 
-boolean isServedBy(int nodeId) {
+    boolean isServedBy(int nodeId) {
         ReplicaReport report = reports.get(nodeId);
         return report != null && report.serving();
     }

@@ -1,15 +1,15 @@
 package io.livemirror.cluster.source.watermark;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.SourceStatus;
+import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +25,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -141,11 +142,16 @@ public final class WatermarkTable implements ClusterWatermarks {
     }
 
     /** Returns the starved source with the lowest watermark, or null. */
-public @Nullable SourceWatermark findOldestStarvedSource() {
-return computeLocked(() -> sources.values().stream().filter(SourceReports::isStarved).flatMap(source -> Stream.ofNullable(source.publish())).map(ImmutableView.Source::watermark).min(Comparator.comparingLong(SourceWatermark::watermarkMicros))).orElse(null);
-}
+    public @Nullable SourceWatermark findOldestStarvedSource() {
+        return computeLocked(() -> sources.values().stream()
+                        .filter(SourceReports::isStarved)
+                        .flatMap(source -> Stream.ofNullable(source.publish()))
+                        .map(ImmutableView.Source::watermark)
+                        .min(Comparator.comparingLong(SourceWatermark::watermarkMicros)))
+                .orElse(null);
+    }
 
-/** Keeps this node subscribed for a while. */
+    /** Keeps this node subscribed for a while. */
     public void noteDemand() {
         long nowMicros = clock.getMicros();
         if (nowMicros + DEMAND_MICROS / 2 > demandEndMicros) {

@@ -98,7 +98,8 @@ class BacklogTest {
                         .mapToLong(sender -> computeLag(cluster, sender))
                         .summaryStatistics();
                 skewMicros.accept(lagMicros.getMax() - lagMicros.getMin());
-                cluster.nodes.forEach(node -> historyBytes.accept(node.process.engine.getMemoryUsage().historyBytes()));
+                cluster.nodes.forEach(node ->
+                        historyBytes.accept(node.process.engine.getMemoryUsage().historyBytes()));
                 return lagMicros.getMax() < MICROS_PER_SECOND / 2;
             });
             double fileBytesPerTransaction = (double) (countFileBytes(cluster) - startFileBytes)
@@ -135,16 +136,24 @@ class BacklogTest {
     private static long computeLag(SimulatedCluster cluster, SimulatedSender sender) {
         return sender.savedSequence == sender.history.getLastSequence()
                 ? 0
-                : cluster.scheduler.getWallMicros() - sender.history.getTransaction(sender.savedSequence + 1).raisedMicros();
+                : cluster.scheduler.getWallMicros()
+                        - sender.history
+                                .getTransaction(sender.savedSequence + 1)
+                                .raisedMicros();
     }
 
     private static long computeLagOfSmallSources(SimulatedCluster cluster) {
         List<SimulatedSender> senders = cluster.senders.subList(1, SOURCE_COUNT);
-        return senders.stream().mapToLong(sender -> computeLag(cluster, sender)).max().orElseThrow();
+        return senders.stream()
+                .mapToLong(sender -> computeLag(cluster, sender))
+                .max()
+                .orElseThrow();
     }
 
     private static long countSavedTransactions(SimulatedCluster cluster) {
-        return cluster.senders.stream().mapToLong(sender -> sender.savedSequence).sum();
+        return cluster.senders.stream()
+                .mapToLong(sender -> sender.savedSequence)
+                .sum();
     }
 
     private static long countFileBytes(SimulatedCluster cluster) {

@@ -22,8 +22,8 @@ final class SimulatedNode implements Clock {
     long addedWriteNanos;
     long maximumReplayNanos = HEALTHY_LATENCY_NANOS;
     long lowPriorityDelayNanos;
-long replayNanosPerChange;
-int coreCount = 1;
+    long replayNanosPerChange;
+    int coreCount = 1;
     /** The delay of each task that may use the object store. */
     long maximumBackgroundNanos = 20 * Scheduler.MILLISECOND;
     /** The size of the live log above which the disk counts as full. */

@@ -50,7 +50,7 @@ final class SimulatedProcess {
     private final List<Runnable> pausedTasks = new ArrayList<>();
     private final Queue<Runnable> storageTasks = new ArrayDeque<>();
     private final FaultyObjectStore objectStore;
-private final SimulatedReplayThreads replayThreads;
+    private final SimulatedReplayThreads replayThreads;
     private boolean running = true;
     private boolean paused;
     private long cycleNanos = Long.MAX_VALUE;
@@ -59,7 +59,7 @@ private final SimulatedReplayThreads replayThreads;
         this.node = node;
         scheduler = cluster.scheduler;
         objectStore = cluster.objectStore;
-replayThreads = new SimulatedReplayThreads(scheduler, node, this::runTask);
+        replayThreads = new SimulatedReplayThreads(scheduler, node, this::runTask);
         cluster.senders.forEach(sender -> savedWatermarksAtStart.put(sender.sourceId, sender.savedWatermarkMicros));
         catalogs = new CatalogService(cluster.objectStore.reliableStore);
         Executor backgroundExecutor = createExecutor(() -> node.maximumBackgroundNanos);
@@ -204,7 +204,8 @@ replayThreads = new SimulatedReplayThreads(scheduler, node, this::runTask);
             SourceStore store = engine.openStore(sourceId, checkpointName, listener);
             node.restoreCount += checkpointName == null ? 0 : 1;
             openedStores.add(store);
-            node.restoreListener.run(); return replayThreads.addReplayCost(store);
+            node.restoreListener.run();
+            return replayThreads.addReplayCost(store);
         }
 
         @Override

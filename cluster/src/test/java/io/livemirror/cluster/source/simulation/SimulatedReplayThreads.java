@@ -49,12 +49,13 @@ final class SimulatedReplayThreads implements ReplayThreads {
         return node.replayNanosPerChange == 0
                 ? store
                 : (SourceStore) Proxy.newProxyInstance(
-                        SourceStore.class.getClassLoader(), new Class<?>[] {SourceStore.class}, (proxy, method, arguments) ->
-                            switch (method.getName()) {
-                                case "startBatch" -> startBatch(store, (ChangeBatch) arguments[0]);
-                                case "equals" -> proxy == arguments[0];
-                                default -> method.invoke(store, arguments);
-                            });
+                        SourceStore.class.getClassLoader(),
+                        new Class<?>[] {SourceStore.class},
+                        (proxy, method, arguments) -> switch (method.getName()) {
+                            case "startBatch" -> startBatch(store, (ChangeBatch) arguments[0]);
+                            case "equals" -> proxy == arguments[0];
+                            default -> method.invoke(store, arguments);
+                        });
     }
 
     private BatchReplay startBatch(SourceStore store, ChangeBatch batch) {

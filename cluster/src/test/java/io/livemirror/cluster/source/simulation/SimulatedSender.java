@@ -18,11 +18,10 @@ final class SimulatedSender {
     boolean generates = true;
     boolean sendsHeartbeats = true;
     boolean injectsFaults;
-boolean flushesEachTransaction;
+    boolean flushesEachTransaction;
 
-/** Whether the source commits without sending. */
-boolean isPaused;
-
+    /** Whether the source commits without sending. */
+    boolean isPaused;
 
     long wallOffsetMicros;
     long savedSequence;
@@ -179,7 +178,8 @@ boolean isPaused;
         }
     }
 
-    private void sendRecords() { if (builder == null || isPaused) {
+    private void sendRecords() {
+        if (builder == null || isPaused) {
             return;
         }
         while (sentSequence < history.getLastSequence()) {
@@ -190,7 +190,10 @@ boolean isPaused;
                 return;
             }
             sendTransaction(transaction);
-            sentSequence++; if (flushesEachTransaction) { builder.flush(); }
+            sentSequence++;
+            if (flushesEachTransaction) {
+                builder.flush();
+            }
         }
         sendHeartbeat(history.getWatermarkMicros());
         builder.flush();
