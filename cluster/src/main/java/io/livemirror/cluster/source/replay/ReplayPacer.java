@@ -63,7 +63,7 @@ public final class ReplayPacer {
             selectStarvedSource(nowMicros);
             lastUpdateMicros = nowMicros;
         }
-        return starved == null
+        return limitsBySourceId.isEmpty()
                 ? Long.MAX_VALUE
                 : TimeUnit.MICROSECONDS.toNanos(lastUpdateMicros + UPDATE_INTERVAL_MICROS - nowMicros);
     }
@@ -80,6 +80,7 @@ public final class ReplayPacer {
         if (starved == null || fromMicros <= starved.watermarkMicros() + MAX_LEAD_MICROS * Math.max(1, speed)) {
             return true;
         }
+        watermarks.noteDemand();
         Limit limit = limitsBySourceId.computeIfAbsent(sourceId, _ -> new Limit(fromMicros));
         if (toMicros > clock.getWallMicros() - MIN_DELAYED_AGE_MICROS) {
             limit.watermarkMicros = toMicros;
@@ -94,7 +95,7 @@ public final class ReplayPacer {
     }
 
     private void advanceLimits(SourceWatermark previous, long nowMicros) {
-        watermarks.noteDemand();
+
         long elapsedMicros = nowMicros - lastUpdateMicros;
         SourceWatermark current = watermarks.getCurrentView().findSource(previous.sourceId());
         if (current != null && !current.finished()) {

@@ -23,7 +23,6 @@ class BacklogTest {
     void workPerChangeDoesNotGrowWithTheBacklog(int seed) {
         CatchUp small = measureCatchUp(seed, 10 * SECOND);
         CatchUp large = measureCatchUp(seed, 60 * SECOND);
-        System.out.println("XX " + small + large);
 
         assertThat(large.maxSkewMicros()).isLessThan(5 * MICROS_PER_SECOND);
         assertThat(large.maxHistoryBytes()).isLessThan(2 * small.maxHistoryBytes());
