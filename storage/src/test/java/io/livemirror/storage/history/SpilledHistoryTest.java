@@ -6,7 +6,6 @@ import io.livemirror.core.io.Disk;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.SpillDirectory;
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,7 +90,8 @@ class SpilledHistoryTest {
         while (!Disk.LOCAL.listFiles(directory).isEmpty()) {
             Thread.sleep(10);
         }
-        Reference.reachabilityFence(chunks);
+        // This keeps the file reachable, so the garbage collector has not deleted it.
+        assertThat(chunks).allMatch(chunk -> chunk.getHeapBytes() == 0);
     }
 
     private static long spillChunks(HistoryLog log, SpillDirectory spills, List<HistoryChunk> chunks)
