@@ -45,6 +45,7 @@ final class SimulatedReplayThreads implements ReplayThreads {
     }
 
     /** Returns a store in which each change takes a step of {@link SimulatedNode#replayNanosPerChange}. */
+    @SuppressWarnings("ReferenceEquality") // It implements equals for the proxy.
     SourceStore addReplayCost(SourceStore store) {
         return node.replayNanosPerChange == 0
                 ? store
