@@ -52,9 +52,12 @@ class FullSpillDiskTest {
         }
     }
 
-    @Test
-    void followerThatRestartsWithUploadedFilesCatchesUp() throws IOException {
-        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void followerThatRestartsWithUploadedFilesCatchesUp(long seed) throws IOException {
+        try (SimulatedCluster cluster = new SimulatedCluster(seed, 3)) {
+            // Without room to spill them, a pin keeps the closed store's write buffers in memory for up to 100 s.
+            cluster.holdsRandomPins = false;
             SimulatedSender sender = cluster.addSender();
             cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
             cluster.waitUntil("the cluster settles", cluster::isSettled);
