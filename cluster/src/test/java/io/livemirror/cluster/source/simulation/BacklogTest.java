@@ -1,10 +1,10 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.storage.TableStatistics;
 import static io.livemirror.cluster.source.simulation.Scheduler.MILLISECOND;
 import static io.livemirror.cluster.source.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.storage.TableStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class BacklogTest {
     private static final long MICROS_PER_SECOND = 1_000_000;
 
     /** Each dead row is flushed, indexed and rewritten, and scans undo its deletion. */
-private record CatchUp(long maxSkewMicros, double meanDeadRowCount) {}
+    private record CatchUp(long maxSkewMicros, double meanDeadRowCount) {}
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
@@ -89,7 +89,7 @@ private record CatchUp(long maxSkewMicros, double meanDeadRowCount) {}
     private static CatchUp measureCatchUp(int seed, long pauseNanos) {
         try (SimulatedCluster cluster = createCluster(seed, 1, 2 * MILLISECOND)) {
             pauseSenders(cluster, pauseNanos);
-            
+
             LongSummaryStatistics skewMicros = new LongSummaryStatistics();
             LongSummaryStatistics deadRowCounts = new LongSummaryStatistics();
             cluster.waitUntil("the sources catch up", () -> {
@@ -100,7 +100,7 @@ private record CatchUp(long maxSkewMicros, double meanDeadRowCount) {}
                 deadRowCounts.accept(countDeadRows(cluster));
                 return lagMicros.getMax() < MICROS_PER_SECOND / 2;
             });
-            
+
             cluster.checkConvergence();
             return new CatchUp(skewMicros.getMax(), deadRowCounts.getAverage());
         }
