@@ -1,5 +1,6 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.core.time.ChangeStage;
 import io.livemirror.execution.memory.MemoryPool;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -17,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * many slots as its {@link SlotThrottle} finds idle cores for.
  */
 public final class QueryScheduler implements AutoCloseable {
-    /** The share of the cores that a pool leaves idle. The background leaves more, so it shrinks first. */
+    /** The share of the cores that a pool leaves idle while replay is delayed. The background leaves more, so it shrinks first. */
     private static final double FOREGROUND_HEADROOM = 0.17;
 
     private static final double BACKGROUND_HEADROOM = 0.22;
@@ -46,6 +47,7 @@ public final class QueryScheduler implements AutoCloseable {
 
     private final int slotCount;
     private final IdleCores idleCores = new IdleCores();
+    private final ReplayHeadroom headroom = new ReplayHeadroom();
     private long previousReplayCpuNanos;
     private long idleReplayNanos;
     private long adjustedNanos = System.nanoTime();
@@ -95,9 +97,11 @@ public final class QueryScheduler implements AutoCloseable {
                 replayCpuNanos - previousReplayCpuNanos > MIN_PROTECTED_REPLAY_CORES * (double) elapsedNanos;
         previousReplayCpuNanos = replayCpuNanos;
         idleReplayNanos = isReplaying ? 0 : idleReplayNanos + elapsedNanos;
+        double headroomFraction = headroom.updateFraction(
+                ChangeStage.REPLAY_QUEUE.getDelayCount(), ChangeStage.REPLAY_QUEUE.getSlowDelayCount());
         for (SlotPool pool : List.of(foreground, background)) {
             int throttledCount = pool.throttle.computeSlotCount(
-                    pool.getSlotCount(), pool.getWaitingCount() > 0, elapsedNanos, idleCoreCount);
+                    pool.getSlotCount(), pool.getWaitingCount() > 0, elapsedNanos, idleCoreCount, headroomFraction);
             pool.setSlotCount(idleReplayNanos >= MIN_IDLE_REPLAY_NANOS ? slotCount : throttledCount);
         }
     }

@@ -18,7 +18,7 @@ final class SlotThrottle {
 
     private final LongAdder cpuNanos = new LongAdder();
 
-    /** Creates a throttle that grants {@code guaranteedCores} at any load, and more while {@code headroomCores} stay idle. */
+    /** Creates a throttle that grants {@code guaranteedCores} at any load, and more while up to {@code headroomCores} stay idle. */
     SlotThrottle(int maxSlotCount, double guaranteedCores, double headroomCores) {
         this.maxSlotCount = maxSlotCount;
         this.guaranteedCores = guaranteedCores;
@@ -34,9 +34,10 @@ final class SlotThrottle {
      * Returns the next slot count, {@code elapsedNanos} after the last call. It falls at once but rises by one, because nodes
      * that share a machine all see the same {@code idleCores}.
      */
-    int computeSlotCount(int slotCount, boolean hasWaitingRequest, long elapsedNanos, double idleCores) {
+    int computeSlotCount(
+            int slotCount, boolean hasWaitingRequest, long elapsedNanos, double idleCores, double headroomFraction) {
         double usedCores = (double) cpuNanos.sumThenReset() / elapsedNanos;
-        double allowedCores = Math.max(guaranteedCores, usedCores + idleCores - headroomCores);
+        double allowedCores = Math.max(guaranteedCores, usedCores + idleCores - headroomFraction * headroomCores);
         double targetCount = allowedCores;
         if (usedCores < guaranteedCores) {
             targetCount = maxSlotCount;

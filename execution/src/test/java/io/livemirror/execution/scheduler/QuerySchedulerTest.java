@@ -210,13 +210,31 @@ final class QuerySchedulerTest {
 
     @Test
     void poolBelowItsGuaranteeKeepsAllSlotsForBursts() {
-        assertThat(new SlotThrottle(16, 2, 4).computeSlotCount(16, false, 100, 0))
+        assertThat(new SlotThrottle(16, 2, 4).computeSlotCount(16, false, 100, 0, 1))
                 .isEqualTo(16);
+    }
+
+    @Test
+    void scansTakeAllIdleCoresUntilReplayIsDelayed() {
+        SlotThrottle throttle = new SlotThrottle(16, 2, 4);
+        ReplayHeadroom headroom = new ReplayHeadroom();
+        int freeCoreCount = 10;
+        int slotCount = 2;
+        List<Integer> slotCounts = new ArrayList<>();
+
+        for (int tick = 0; tick < 32; tick++) {
+            double headroomFraction = headroom.updateFraction(1000L * tick, 20L * Math.max(0, tick - 29));
+            throttle.recordUsage(100L * slotCount);
+            slotCount = throttle.computeSlotCount(slotCount, true, 100, freeCoreCount - slotCount, headroomFraction);
+            slotCounts.add(slotCount);
+        }
+
+        assertThat(slotCounts).endsWith(freeCoreCount, freeCoreCount - 2, freeCoreCount - 4);
     }
 
     private static int computeSlotCount(SlotThrottle throttle, int slotCount, double usedCores, double idleCores) {
         throttle.recordUsage((long) (100 * usedCores));
-        return throttle.computeSlotCount(slotCount, true, 100, idleCores);
+        return throttle.computeSlotCount(slotCount, true, 100, idleCores, 1);
     }
 
     /** The dashboard keeps the only slot of the throttled pool, because it never yields. */
