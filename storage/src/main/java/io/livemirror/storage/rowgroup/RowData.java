@@ -7,12 +7,21 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.storage.memory.ReferenceCounted;
 import java.util.List;
+import java.util.function.IntPredicate;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a row group. The row group and each open reader hold one reference. */
 public abstract sealed class RowData extends ReferenceCounted permits WriteBuffer, FileData {
+    /** The total of the length bounds of a row's short columns is at most this. */
+    private static final int MAX_SHORT_VALUE_BYTES = 16 << 10;
+
+    private static final int[] NO_INDEXES = {};
+
     final BlockAddressCache addresses = new BlockAddressCache();
     private long maxRowBytes;
+    private long maxShortValueBytes;
+    private int[] longColumnIndexes = NO_INDEXES;
     private int boundSchemaVersion;
     private int boundRowCount = -1;
 
@@ -24,17 +33,57 @@ public abstract sealed class RowData extends ReferenceCounted permits WriteBuffe
 
     /** Returns an upper bound of the total length of one row's byte strings in {@code schema}. For the replay thread. */
     public long getMaxRowBytes(TableSchema schema) {
-        if (boundSchemaVersion != schema.version() || boundRowCount != getRowCount()) {
-            try (RowReader reader = openReader()) {
-                maxRowBytes = schema.columns().stream()
-                        .filter(column -> column.type().getPhysicalType() != PhysicalType.LONG)
-                        .mapToLong(column -> reader.getAdaptedColumn(column).getMaxByteLength())
-                        .sum();
-            }
-            boundSchemaVersion = schema.version();
-            boundRowCount = getRowCount();
-        }
+        updateBounds(schema);
         return maxRowBytes;
+    }
+
+    /**
+     * Like {@link #getMaxRowBytes}, for the columns of one row whose indexes {@code isIncluded} accepts. Reading a length takes
+     * several cache misses, so it reads only those of the columns that have a long value.
+     */
+    public final long measureRow(TableSchema schema, int rowIndex, IntPredicate isIncluded) {
+        updateBounds(schema);
+        long byteCount = maxShortValueBytes;
+        try (RowReader reader = openReader()) {
+            for (int columnIndex : longColumnIndexes) {
+                if (isIncluded.test(columnIndex)) {
+                    EncodedColumn column =
+                            reader.getAdaptedColumn(schema.columns().get(columnIndex));
+                    byteCount += column.getByteLength(rowIndex);
+                    column.releaseBlocks();
+                }
+            }
+        }
+        return byteCount;
+    }
+
+    private void updateBounds(TableSchema schema) {
+        if (boundSchemaVersion == schema.version() && boundRowCount == getRowCount()) {
+            return;
+        }
+        List<ColumnSchema> columns = schema.columns();
+        IntArrayList longIndexes = new IntArrayList();
+        long totalBytes = 0;
+        long shortBytes = 0;
+        try (RowReader reader = openReader()) {
+            for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+                ColumnSchema column = columns.get(columnIndex);
+                int maxLength = column.type().getPhysicalType() == PhysicalType.LONG
+                        ? 0
+                        : reader.getAdaptedColumn(column).getMaxByteLength();
+                totalBytes += maxLength;
+                if (maxLength <= MAX_SHORT_VALUE_BYTES / columns.size()) {
+                    shortBytes += maxLength;
+                } else {
+                    longIndexes.addInt(columnIndex);
+                }
+            }
+        }
+        maxRowBytes = totalBytes;
+        maxShortValueBytes = shortBytes;
+        longColumnIndexes = longIndexes.isEmpty() ? NO_INDEXES : longIndexes.toIntArray();
+        boundSchemaVersion = schema.version();
+        boundRowCount = getRowCount();
     }
 
     /** Returns a column of which only the type and the statistics may be read, or null if the rows were stored

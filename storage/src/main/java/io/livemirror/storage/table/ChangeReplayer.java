@@ -8,7 +8,6 @@ import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.index.RecentKeyTable;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
-import io.livemirror.storage.rowgroup.RowReader;
 import io.livemirror.storage.rowgroup.ValueGatherer;
 import io.livemirror.storage.rowgroup.WriteBuffer;
 import java.util.Arrays;
@@ -215,10 +214,8 @@ final class ChangeReplayer {
             if (maxStoredBytes <= MAX_UNMEASURED_ROW_BYTES) {
                 return suppliedBytes + maxStoredBytes;
             }
-            try (RowReader stored = group.openData()) {
-                return suppliedBytes
-                        + RowSizes.sumOmittedBytes(changes, rowIndex, stored, locator.getRowIndex(probeIndex));
-            }
+            return suppliedBytes
+                    + RowSizes.sumOmittedBytes(changes, rowIndex, group.getData(), locator.getRowIndex(probeIndex));
         }
 
         /** Applies only the first change of the prepared slice. */

@@ -1,10 +1,9 @@
 package io.livemirror.storage.table;
 
-import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.TableChanges;
-import io.livemirror.storage.rowgroup.RowReader;
+import io.livemirror.storage.rowgroup.RowData;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +24,11 @@ final class RowSizes {
     }
 
     /** Returns the size of the byte strings that the row {@code rowIndex} takes from a row of {@code stored}. */
-    static long sumOmittedBytes(TableChanges changes, int rowIndex, RowReader stored, int storedRowIndex) {
+    static long sumOmittedBytes(TableChanges changes, int rowIndex, RowData stored, int storedRowIndex) {
         boolean[] @Nullable [] omitted = Objects.requireNonNull(changes.omitted());
-        long byteCount = 0;
-        for (int columnIndex = 0; columnIndex < omitted.length; columnIndex++) {
+        return stored.measureRow(changes.schema(), storedRowIndex, columnIndex -> {
             boolean[] flags = omitted[columnIndex];
-            if (flags != null && changes.rows().columns()[columnIndex] instanceof BytesVector && flags[rowIndex]) {
-                EncodedColumn column =
-                        stored.getAdaptedColumn(changes.schema().columns().get(columnIndex));
-                byteCount += column.getByteLength(storedRowIndex);
-                column.releaseBlocks();
-            }
-        }
-        return byteCount;
+            return flags != null && flags[rowIndex];
+        });
     }
 }

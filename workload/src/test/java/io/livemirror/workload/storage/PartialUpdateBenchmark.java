@@ -26,8 +26,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Measures the decoding and replay of updates to 1 of 201 columns of random rows. Argument: the number of rows. */
+/** Measures the decoding and replay of updates to 1 of 201 columns of random rows. Argument: the number of rows. With {@code -DlongValueBytes=N}, one row in 1,000 has a value of that length. */
 public final class PartialUpdateBenchmark implements StoreListener {
+    private static final int LONG_VALUE_BYTES = Integer.getInteger("longValueBytes", 0);
     private static final int COLUMN_COUNT = 201;
     private static final int BATCH_CHANGE_COUNT = 1000;
     private static final int REPORT_BATCH_COUNT = 50;
@@ -96,7 +97,8 @@ public final class PartialUpdateBenchmark implements StoreListener {
             for (int columnIndex = 1; columnIndex < columnCount; columnIndex++) {
                 int value = random.nextInt(1000 * (1 + columnIndex % 100));
                 if (isText(columnIndex)) {
-                    byte[] text = ("v" + value).getBytes(US_ASCII);
+                    boolean isLong = LONG_VALUE_BYTES > 0 && key % 1000 == 0 && columnIndex == COLUMN_COUNT - 1;
+                    byte[] text = (isLong ? "v".repeat(LONG_VALUE_BYTES) : "v" + value).getBytes(US_ASCII);
                     row.setBytes(columnIndex, text, 0, text.length);
                 } else {
                     row.setLong(columnIndex, value);
