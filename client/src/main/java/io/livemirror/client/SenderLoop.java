@@ -142,6 +142,10 @@ final class SenderLoop implements SenderNetwork {
         }
     }
 
+    int getSenderCount() {
+        return senders.size();
+    }
+
     void removeSender(long senderId, SourceSender sender) {
         senders.remove(senderId, sender);
     }

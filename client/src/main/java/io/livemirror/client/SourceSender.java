@@ -27,6 +27,7 @@ final class SourceSender implements EpochSender.Listener {
     private final SenderLoop loop;
     private final ProgressListener progressListener;
     private final EpochSender sender;
+    private final BatchCadence cadence = new BatchCadence();
     private @Nullable LivemirrorException failure;
     private boolean hasOpened;
     private boolean isScheduled;
@@ -115,11 +116,16 @@ final class SourceSender implements EpochSender.Listener {
         return sender.reduceMemoryBelow(options.maxBufferedBytes());
     }
 
+    synchronized boolean isBatchDue() {
+        return cadence.isBatchDue(loop.getMicros(), loop.getSenderCount(), sender.isFullySaved());
+    }
+
     void enqueueBatch(BatchHeader header, byte[] encodedBatch) {
         for (byte[] part : BatchPart.splitBatch(header, encodedBatch)) {
             synchronized (this) {
                 waitUntil(this::isWritable, NO_TIMEOUT);
                 sender.addBatch(header.getLastSequence(), part);
+                cadence.recordBatch(loop.getMicros(), encodedBatch.length);
                 scheduleSending();
             }
         }

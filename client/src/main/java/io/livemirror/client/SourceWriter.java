@@ -34,6 +34,14 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
         return sender.isWritable();
     }
 
+    /**
+     * Returns false if a periodic {@link #heartbeat} should be skipped, so that its changes share the next one's batch: while
+     * the last batch is unsaved, or the client has many writers. It is true 10 ms after the last batch at the latest.
+     */
+    public boolean isHeartbeatDue() {
+        return sender.isBatchDue();
+    }
+
     /** Flushes, and waits until every committed transaction and heartbeat is saved. Returns false on a timeout. */
     public boolean awaitSaved(Duration timeout) {
         flush();

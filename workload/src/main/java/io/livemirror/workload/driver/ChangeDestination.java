@@ -7,6 +7,11 @@ public interface ChangeDestination extends ChangeSink, AutoCloseable {
     /** Returns false while sending more would block. */
     boolean isWritable();
 
+    /** Returns false if this tick's changes should be sent with those of the next one. */
+    default boolean isHeartbeatDue() {
+        return true;
+    }
+
     long getSavedSequence();
 
     long getWatermark();

@@ -184,6 +184,10 @@ public final class ChangeDriver implements AutoCloseable {
             return false;
         }
         long limitMicros = Math.min(Timestamps.getCurrentMicros(), endMicros);
+        boolean hasBacklog = limitMicros - previousMicros >= SourceFeed.MAX_BATCH_MICROS / 2;
+        if (!hasBacklog && !feed.getDestination().isHeartbeatDue()) {
+            return false;
+        }
         feed.sendBatch(limitMicros);
         long tickCount = Math.max(1, (feed.getPositionMicros() - previousMicros) / tickMicros);
         delayMicros.recordValueWithCount(Math.max(0, Timestamps.getCurrentMicros() - previousMicros), tickCount);

@@ -72,6 +72,11 @@ final class ClusterDestination implements ChangeDestination {
     }
 
     @Override
+    public boolean isHeartbeatDue() {
+        return writer.isHeartbeatDue();
+    }
+
+    @Override
     public long getSavedSequence() {
         return writer.getSavedSequence();
     }
