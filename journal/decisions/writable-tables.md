@@ -32,6 +32,9 @@ Four cores and a shared disk, one run each.
 | `UPDATE` of one of those rows | 105 ms |
 | pandas `to_sql`, 20,000 one-row inserts: through the query scheduler; evaluated on the session's thread; PostgreSQL | 4.1 s; 1.3 s; 0.4 s |
 
+Once background writes shared one budget, the first two took 56.9 s and 11.3 s. Other processes used the disk, so the cause is unproven.
+Creating, renaming or dropping a table is DDL, after which each connector reconciles its tables while its stream waits. That delay is unmeasured.
+
 ## Mistakes
 
 - Trino reads a table with one query per source, so it would have returned each row of a writable table once per source. That was found by reading its split code, minutes after the merge.
