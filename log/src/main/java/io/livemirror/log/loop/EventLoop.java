@@ -15,12 +15,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A thread that runs submitted tasks in batches, each followed by one cycle of a state machine.
  *
- * <p>Cycles start at most once per {@code minimumCycleNanos}. Between two busy cycles the thread sleeps on a timer and
+ * <p>Cycles start at most once per {@code minimumCycleNanos}, or up to four times less often while they have much work.
+ * Between two busy cycles the thread sleeps on a timer and
  * submitters do not wake it, so the number of wake-ups, network messages and disk writes is bounded at any load. An
  * idle loop sleeps until a task or a message of its poller arrives, or the state machine's deadline passes.
  */
 public final class EventLoop implements Executor, AutoCloseable {
     private static final int MAX_TASKS_PER_CYCLE = 20_000;
+
+    /** A longer period merges more events of each source. The period is this multiple of the mean time in a cycle. */
+    private static final int PERIOD_PER_BUSY_TIME = 6;
+
+    private static final int MAX_PERIOD_FACTOR = 4;
+    private static final int AVERAGED_CYCLE_COUNT = 64;
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean idle = new AtomicBoolean();
@@ -78,6 +85,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     private void runCycles(LongSupplier cycle) {
         TimeSlice.FORWARDING.applyToCurrentThread();
         poller.bindToCurrentThread();
+        long periodNanos = minimumCycleNanos;
         try {
             while (!closed) {
                 long startNanos = System.nanoTime();
@@ -85,8 +93,10 @@ public final class EventLoop implements Executor, AutoCloseable {
                 long delayNanos = cycle.getAsLong();
                 long endNanos = System.nanoTime();
                 poller.flushMessages();
-                ChangeStage.LOG_CYCLE.recordDelay(System.nanoTime() - startNanos);
-                LockSupport.parkNanos(startNanos + minimumCycleNanos - System.nanoTime());
+                long busyNanos = System.nanoTime() - startNanos;
+                ChangeStage.LOG_CYCLE.recordDelay(busyNanos);
+                periodNanos = computePeriod(periodNanos, busyNanos);
+                LockSupport.parkNanos(startNanos + periodNanos - System.nanoTime());
                 idle.set(true);
                 poller.receiveMessages(tasks.isEmpty() && !closed ? endNanos + delayNanos - System.nanoTime() : 0);
                 idle.set(false);
@@ -97,6 +107,11 @@ public final class EventLoop implements Executor, AutoCloseable {
         } finally {
             poller.closeConnections();
         }
+    }
+
+    private long computePeriod(long previousNanos, long busyNanos) {
+        long targetNanos = Math.clamp(PERIOD_PER_BUSY_TIME * busyNanos, minimumCycleNanos, MAX_PERIOD_FACTOR * minimumCycleNanos);
+        return previousNanos + (targetNanos - previousNanos) / AVERAGED_CYCLE_COUNT;
     }
 
     private void runTasks() {
