@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A thread that runs submitted tasks in batches, each followed by one cycle of a state machine.
  *
- * <p>Cycles start at most once per {@code minimumCycleNanos}, or up to four times less often while they have much work.
+ * <p>Cycles start at most once per {@code minimumCycleNanos}, or half as often while they have much work.
  * Between two busy cycles the thread sleeps on a timer and
  * submitters do not wake it, so the number of wake-ups, network messages and disk writes is bounded at any load. An
  * idle loop sleeps until a task or a message of its poller arrives, or the state machine's deadline passes.
@@ -26,7 +26,9 @@ public final class EventLoop implements Executor, AutoCloseable {
     /** A longer period merges more events of each source. The period is this multiple of the mean time in a cycle. */
     private static final int PERIOD_PER_BUSY_TIME = 6;
 
-    private static final int MAX_PERIOD_FACTOR = 4;
+    /** A factor of 4 saves twice the CPU time, but adds 3 ms of lag; see journal/decisions/log-cycle.md. */
+    private static final int MAX_PERIOD_FACTOR = 2;
+
     private static final int AVERAGED_CYCLE_COUNT = 64;
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -110,7 +112,8 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
 
     private long computePeriod(long previousNanos, long busyNanos) {
-        long targetNanos = Math.clamp(PERIOD_PER_BUSY_TIME * busyNanos, minimumCycleNanos, MAX_PERIOD_FACTOR * minimumCycleNanos);
+        long targetNanos =
+                Math.clamp(PERIOD_PER_BUSY_TIME * busyNanos, minimumCycleNanos, MAX_PERIOD_FACTOR * minimumCycleNanos);
         return previousNanos + (targetNanos - previousNanos) / AVERAGED_CYCLE_COUNT;
     }
 
