@@ -35,6 +35,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Ingest, export, start-up and the test suite](decisions/interfaces.md)
 - [The bound on lag](decisions/lag-bound.md)
 - [Lag spikes on six machines](decisions/lag-spikes.md)
+- [The stages of lag](decisions/lag-stages.md)
+- [The log thread's cycle, padding and preallocation](decisions/log-cycle.md)
+- [One budget for background writes](decisions/write-budget.md)
 - [The tail of lag](decisions/lag-tail.md)
 - [Large groupings, percentiles and join builds](decisions/large-groupings.md)
 - [Measuring on shared virtual machines](decisions/measuring-on-virtual-machines.md)
