@@ -25,6 +25,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Wide rows, random keys and realistic dashboards](decisions/diverse-workload.md)
 - [Measurements of releases 0.1.0 and 0.2.0](decisions/earlier-releases.md)
 - [Expression evaluation](decisions/expression-evaluation.md)
+- [Fewer bytes in files](decisions/file-bytes.md)
 - [The nodes' garbage collector](decisions/garbage-collector.md)
 - [Grouping and TPC-H across nodes](decisions/grouping-across-nodes.md)
 - [Groups and owners](decisions/groups-and-owners.md)

@@ -12,7 +12,7 @@ Blocks of 2,048 rows with byte-aligned frame-of-reference widths, in our own for
 
 - **Whole bytes, not bits.** A comparison on stored bytes is one instruction per 64 rows, and one value is one load. Bit
   packing was not built: a one-byte filter already runs at 7 billion rows/s per core. The price is size: a 3-bit status
-  takes 8 bits and a 42-bit timestamp 64. The benchmark's files take 48 bytes per row.
+  takes 8 bits and a 42-bit timestamp 64. The benchmark's files take 48 bytes per row. Files were [later bit-packed](file-bytes.md).
 - **A base and bounds per block.** Ids and timestamps ascend with the row id, so a block's range is narrow, and the bounds
   decide a predicate on `now()` for most blocks without reading them.
 - **Write buffers encode each full block at once.** There is one reader, buffers are as small as files, and a flush finds
