@@ -9,6 +9,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The baseline](decisions/baseline.md)
 - [Benchmark runs](decisions/benchmark-runs.md)
 - [A buffer pool instead of mapped files](decisions/buffer-pool.md)
+- [Replacement in the buffer pool](decisions/buffer-replacement.md)
 - [The aggregate cache on small sources](decisions/cache-of-small-sources.md)
 - [The catalog and the balancer](decisions/catalog-and-placement.md)
 - [The change batch format](decisions/change-batches.md)
@@ -38,6 +39,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Lag spikes on six machines](decisions/lag-spikes.md)
 - [The stages of lag](decisions/lag-stages.md)
 - [The log thread's cycle, padding and preallocation](decisions/log-cycle.md)
+- [One memory budget](decisions/memory-budget.md)
+- [Scans take the idle cores](decisions/scan-headroom.md)
 - [One budget for background writes](decisions/write-budget.md)
 - [The tail of lag](decisions/lag-tail.md)
 - [Large groupings, percentiles and join builds](decisions/large-groupings.md)
