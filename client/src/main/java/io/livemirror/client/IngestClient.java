@@ -161,7 +161,7 @@ public final class IngestClient implements AutoCloseable {
                             otherCluster = options.servers().contains(server) ? response.directory() : otherCluster;
                         }
                         case Response response -> {
-                            senderLoop.addAdvertisedAddresses(response.directory());
+                            senderLoop.recordDescription(response.directory());
                             senderLoop.addReachedAddress(response.directory().nodeId(), server);
                             hasReachedCluster = true;
                             connector.addServers(response.description().servers());

@@ -116,7 +116,7 @@ final class SenderLoop implements SenderNetwork {
     }
 
     /** Adds the addresses of a directory that a description followed, and records that the client may use its ids. */
-    synchronized void addAdvertisedAddresses(IngestMessage.Directory directory) {
+    synchronized void recordDescription(IngestMessage.Directory directory) {
         history = history.withDescription(directory);
         applyDirectory(directory);
     }

@@ -108,7 +108,7 @@ class IngestClientTest {
         IngestMessage.Directory directory = new IngestMessage.Directory(1, Map.of(4, "127.0.0.1:4"), 0, 1, null, 2);
         Connector connector = new Connector(ClientOptions.forServers(List.of("127.0.0.1:1")));
 
-        new SenderLoop(eventLoops.next(), connector).addAdvertisedAddresses(directory);
+        new SenderLoop(eventLoops.next(), connector).recordDescription(directory);
 
         assertThat(connector.getServers()).containsExactly("127.0.0.1:1", "127.0.0.1:4");
     }
