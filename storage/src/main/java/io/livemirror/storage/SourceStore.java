@@ -7,6 +7,7 @@ import io.livemirror.storage.memory.MetadataReservation;
 import io.livemirror.storage.object.ObjectName;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,12 @@ public interface SourceStore extends AutoCloseable {
 
     /** Like {@link #startBatch}, for more tables of the last batch, once the earlier ones have been applied. */
     BatchReplay continueBatch(ChangeBatch batch);
+
+    /**
+     * Lets each step apply the tables of a large batch in parallel. A step waits only for those of its tasks that {@code
+     * executor} has started.
+     */
+    void setForkExecutor(Executor executor);
 
     /** Applies a whole batch without a pause. */
     default void applyBatch(ChangeBatch batch) {

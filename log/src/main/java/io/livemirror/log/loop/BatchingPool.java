@@ -49,6 +49,14 @@ public final class BatchingPool implements Executor, AutoCloseable {
         submitTask(action, false);
     }
 
+    /** Starts {@code action} at once if a thread is idle, and otherwise discards it. */
+    public void offerTask(Runnable action) {
+        if (awakeWorkerCount.get() < workers.size()) {
+            submitTask(action, true);
+            wakeWorkers(1);
+        }
+    }
+
     /** Queues {@code action} before all other tasks if {@code isFirst}, and else after them. */
     public void submitTask(Runnable action, boolean isFirst) {
         queuedTaskCount.incrementAndGet();

@@ -163,6 +163,11 @@ final class LocalSourceStore implements SourceStore {
     }
 
     @Override
+    public void setForkExecutor(Executor executor) {
+        tables.setForkExecutor(executor);
+    }
+
+    @Override
     public boolean isDiskBound() {
         return diskActivity.isDiskBound();
     }

@@ -149,7 +149,8 @@ public final class SnapshotRegistry {
         return next.number;
     }
 
-    private long publishSlot(int tableId, @Nullable TableVersion table) {
+    /** The threads that apply one batch publish their tables concurrently. */
+    private synchronized long publishSlot(int tableId, @Nullable TableVersion table) {
         int nextSlot = slotsByTableId.size();
         int slot = slotsByTableId.computeIfAbsent(tableId, _ -> freeSlots.isEmpty() ? nextSlot : freeSlots.remove());
         SourceVersion next = version.createSuccessor(slot, table);

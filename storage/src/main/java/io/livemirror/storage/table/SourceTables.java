@@ -6,23 +6,20 @@ import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.BatchReplay;
 import io.livemirror.storage.LeasedRange;
 import io.livemirror.storage.SourceStore;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of one source, and the state that replay derives from its log. For the replay thread. */
 public final class SourceTables {
-    private static final long STEP_BYTES = 2 << 20;
-    private static final ThreadLocal<ChangeReplayer> REPLAYERS = ThreadLocal.withInitial(ChangeReplayer::new);
 
     private final SourceContext context;
     private final DefinitionRetention retention;
@@ -43,6 +40,7 @@ public final class SourceTables {
     /** Null after a change, so that adding or removing many tables copies the list once. */
     private volatile @Nullable List<TableStore> tables;
 
+    private @Nullable Executor forkExecutor;
     private long lastCommitTimestamp = SourceStore.NO_TIMESTAMP;
 
     @SuppressWarnings("UnusedVariable") // See CacheLines.
@@ -115,7 +113,8 @@ public final class SourceTables {
         return bufferedTables;
     }
 
-    private void updateBufferedTables(TableStore table) {
+    /** The threads of a step of {@link PendingChanges} call this and {@link #markChanged} concurrently. */
+    private synchronized void updateBufferedTables(TableStore table) {
         if (table.hasWriteBuffer()) {
             bufferedTables.add(table);
         } else {
@@ -125,7 +124,9 @@ public final class SourceTables {
 
     private void markChanged(TableStore table) {
         if (!table.exchangeChanged(true)) {
-            changedTables.add(table);
+            synchronized (this) {
+                changedTables.add(table);
+            }
         }
     }
 
@@ -268,29 +269,20 @@ public final class SourceTables {
 
     public BatchReplay startChanges(List<TableChanges> changes, long[] timestamps) {
         TableStore[] batchTables = loadTables(changes);
-        Queue<ChangeReplayer.Progress> pending = new ArrayDeque<>(batchTables.length);
+        List<ChangeReplayer.Progress> pending = new ArrayList<>(batchTables.length);
         for (int index = 0; index < batchTables.length; index++) {
             pending.add(new ChangeReplayer.Progress(batchTables[index], changes.get(index)));
         }
-        return () -> applyStep(pending, timestamps);
+        PendingChanges pendingChanges = new PendingChanges(pending, forkExecutor, (replayer, progress, maxBytes) -> {
+            markChanged(progress.table);
+            return replayer.applyChanges(context, progress, timestamps, maxBytes, anomalyCount);
+        });
+        return pendingChanges::applyStep;
     }
 
-    private boolean applyStep(Queue<ChangeReplayer.Progress> pending, long[] timestamps) {
-        ChangeReplayer replayer = REPLAYERS.get();
-        long freeBytes = STEP_BYTES;
-        while (freeBytes > 0 && !pending.isEmpty()) {
-            ChangeReplayer.Progress progress = pending.element();
-            markChanged(progress.table);
-            freeBytes -= replayer.applyChanges(context, progress, timestamps, freeBytes, anomalyCount);
-            if (progress.isComplete()) {
-                pending.remove();
-            }
-        }
-        if (freeBytes <= 0) {
-            // Its scratch space refers to the long values of this step.
-            REPLAYERS.remove();
-        }
-        return !pending.isEmpty();
+    /** See {@link SourceStore#setForkExecutor}. */
+    public void setForkExecutor(Executor executor) {
+        forkExecutor = executor;
     }
 
     /** A table's objects have left the cache since its last batch, so those of all tables are loaded together. */

@@ -136,6 +136,11 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         }
 
         @Override
+        public void offerTask(Runnable task) {
+            replayPool.offerTask(task);
+        }
+
+        @Override
         public long getThreadCpuNanos() {
             return THREADS.getCurrentThreadCpuTime();
         }

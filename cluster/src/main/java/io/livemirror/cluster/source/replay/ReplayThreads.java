@@ -12,6 +12,9 @@ public interface ReplayThreads {
 
     void executeTask(Priority priority, Runnable task);
 
+    /** Starts {@code task} on an idle thread of normal priority, or discards it. */
+    void offerTask(Runnable task);
+
     /** Returns the CPU time of the calling thread, which runs a task. */
     long getThreadCpuNanos();
 }

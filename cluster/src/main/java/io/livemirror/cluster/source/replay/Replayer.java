@@ -105,6 +105,7 @@ final class Replayer implements StoreListener {
             try {
                 SourceStore restored = environment.storage().openStore(sourceId, checkpointName, this);
                 restored.setLeasedRange(null);
+                restored.setForkExecutor(this::offerFork);
                 executor.execute(() -> {
                     if (closed) {
                         restored.close();
@@ -125,6 +126,12 @@ final class Replayer implements StoreListener {
 
     long getCpuNanos() {
         return cpuNanos.get();
+    }
+
+    private void offerFork(Runnable fork) {
+        if (priority != ReplayThreads.Priority.CATCH_UP) {
+            environment.replayThreads().offerTask(() -> runMeasured(fork));
+        }
     }
 
     private void runMeasured(Runnable task) {

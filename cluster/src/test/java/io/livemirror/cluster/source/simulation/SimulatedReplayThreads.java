@@ -39,6 +39,10 @@ final class SimulatedReplayThreads implements ReplayThreads {
         });
     }
 
+    /** A simulated task ends before another can start, so no thread is idle for it. */
+    @Override
+    public void offerTask(Runnable task) {}
+
     @Override
     public long getThreadCpuNanos() {
         return cpuNanos;
