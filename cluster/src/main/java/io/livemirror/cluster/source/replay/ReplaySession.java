@@ -43,6 +43,12 @@ public final class ReplaySession {
     /** A store that has had no memory for this long cannot spill, as on a full disk. */
     private static final long STALL_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(5);
 
+    /** The watermark advances after each unit of work. That of a whole window can take seconds on a saturated node. */
+    private static final int MAX_WORK_BYTES = 64 << 10;
+
+    /** The {@link ReplayPacer} cannot delay what has been submitted. This much takes about 10 ms to replay. */
+    private static final int MAX_SUBMITTED_BYTES = 256 << 10;
+
     private final RaftGroup group;
     private final GroupLog log;
     private final CommittedLog committed;
@@ -323,10 +329,10 @@ public final class ReplaySession {
     private void submitEntries(long lastIndex) {
         assembler.releaseThrough(appliedIndex);
         boolean hasMemory = !assembler.isWaiting();
-        while (hasMemory
-                && submittedIndex < lastIndex
-                && log.countBytes(appliedIndex, submittedIndex) < group.getWindowBytes()) {
-            long endIndex = reader.findReadEnd(submittedIndex + 1, lastIndex, group.getWindowBytes());
+        int maxBytes = Math.min(group.getWindowBytes(), MAX_SUBMITTED_BYTES);
+        while (hasMemory && submittedIndex < lastIndex && log.countBytes(appliedIndex, submittedIndex) < maxBytes) {
+            long endIndex =
+                    reader.findReadEnd(submittedIndex + 1, lastIndex, Math.min(group.getWindowBytes(), 4 * maxBytes));
             List<LogEntry> entries = entryShare.tryGrow(countExcessBytes(endIndex))
                     ? reader.read(submittedIndex + 1, endIndex, group.getWindowBytes())
                     : List.of();
@@ -337,6 +343,11 @@ public final class ReplaySession {
             long previousIndex = submittedIndex;
             for (int offset = 0; offset < entries.size() && hasMemory; offset++) {
                 hasMemory = tryAddItem(entries.get(offset), items);
+                if (log.countBytes(previousIndex, submittedIndex) >= MAX_WORK_BYTES) {
+                    replayer.submit(new Replayer.Work(items, submittedIndex, submittedState));
+                    items = new ArrayList<>();
+                    previousIndex = submittedIndex;
+                }
             }
             if (submittedIndex > previousIndex) {
                 replayer.submit(new Replayer.Work(items, submittedIndex, submittedState));
