@@ -1,6 +1,7 @@
 package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.Workspaces;
 import io.livemirror.cluster.catalog.WritableTable;
@@ -404,7 +405,8 @@ final class QueryRunner {
         listWritableTables(plan.query, plan.catalog).forEach(transaction.tables::retainFiles);
         Map<Integer, WritableTable> writableTables =
                 plan.catalog.getWorkspaces().tables();
-        StatementContext context = new StatementContext(state, plan.catalog, parameters);
+        StatementContext context =
+                new StatementContext(state, plan.catalog, parameters, checksPrivileges ? null : findViewOwner(plan));
         QueryRequest request = new QueryRequest(
                 plan.query.plan(),
                 plan.committedCatalog,
@@ -421,6 +423,17 @@ final class QueryRunner {
                 isAnalyzed);
         state.service.environment.connectors().checkQuery(request);
         return state.service.environment.gateway().startQuery(request);
+    }
+
+    /** Returns the owner of the view that the query names, or null if it names none, or one of the superusers. */
+    private static @Nullable RoleDefinition findViewOwner(Plan plan) {
+        return plan.query.reads().stream()
+                .filter(read -> !read.isThroughView() && read.relation() instanceof Relation.View)
+                .findFirst()
+                .map(read ->
+                        plan.catalog.getAccess().getOwnerId(SearchPath.getRelationId(plan.catalog, read.relation())))
+                .map(ownerId -> plan.catalog.roles().get(ownerId))
+                .orElse(null);
     }
 
     private RowSource openRows(QueryResult result) {

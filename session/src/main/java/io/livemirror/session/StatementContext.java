@@ -42,6 +42,7 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
     private final List<Literal> parameters;
     private final Authorization authorization;
     private final RoleDefinition role;
+    private final boolean canChangeSettings;
     private final ZoneId timeZone;
     private final long transactionMicros;
     private final long statementMicros;
@@ -49,10 +50,16 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
     private volatile @Nullable DatabaseMetadata metadata;
 
     StatementContext(SessionState state, Catalog catalog, List<Literal> parameters) {
+        this(state, catalog, parameters, null);
+    }
+
+    /** {@code owner}, unless it is null, has written the query and replaces the session's roles, as in a REFRESH. */
+    StatementContext(SessionState state, Catalog catalog, List<Literal> parameters, @Nullable RoleDefinition owner) {
         this.state = state;
         this.catalog = catalog;
         this.parameters = parameters;
-        this.authorization = state.getAuthorization();
+        this.authorization = owner == null ? state.getAuthorization() : new Authorization(owner, owner);
+        this.canChangeSettings = owner == null;
         this.role = authorization.currentRole();
         this.timeZone = state.getTimeZone();
         this.transactionMicros = state.transaction.getStartMicros();
@@ -159,6 +166,9 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
 
     @Override
     public String changeSetting(String name, @Nullable String value, boolean isLocal) {
+        if (!canChangeSettings) {
+            throw LivemirrorException.createUnsupported("set_config in REFRESH MATERIALIZED VIEW");
+        }
         state.changeSetting(name, value, isLocal);
         return Objects.requireNonNull(state.findSettingText(name));
     }

@@ -6,6 +6,7 @@ import io.livemirror.cluster.catalog.Grant;
 import io.livemirror.cluster.catalog.Namespace;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.RoleRights;
+import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -13,7 +14,9 @@ import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,10 @@ public final class Privileges {
     private record Requirement(RelationRead read, int relationId, int viewId, int viewOwnerId) {}
 
     private final List<Requirement> requirements = new ArrayList<>();
+
+    /** The owners through which the reader has its rights on the relations that its transaction has created. */
+    private final Set<Integer> requiredOwnerIds = new HashSet<>();
+
     private final int firstUncommittedId;
     private final boolean isPlannedBySuperuser;
 
@@ -33,11 +40,15 @@ public final class Privileges {
         for (RelationRead read : reads) {
             Relation.View view = read.enclosingView();
             int viewId = view == null ? 0 : SearchPath.getRelationId(planned, view);
+            int relationId = SearchPath.getRelationId(planned, read.relation());
             requirements.add(new Requirement(
-                    read,
-                    SearchPath.getRelationId(planned, read.relation()),
-                    viewId,
-                    planned.getAccess().getOwnerId(viewId)));
+                    read, relationId, viewId, planned.getAccess().getOwnerId(viewId)));
+            int ownerId = planned.getAccess().getOwnerId(relationId);
+            if (relationId >= firstUncommittedId
+                    && relationId < WritableTable.FIRST_TEMPORARY_ID
+                    && new RoleRights(planned, reader).hasRightsOf(ownerId)) {
+                requiredOwnerIds.add(ownerId);
+            }
         }
     }
 
@@ -59,6 +70,11 @@ public final class Privileges {
 
     /** Dropping a relation or a column removes its grants, but revokes nothing. System tables have shown a superuser what others cannot see. */
     public void recheckRights(RoleDefinition reader, Catalog newest) {
+        for (int ownerId : requiredOwnerIds) {
+            if (!new RoleRights(newest, reader).hasRightsOf(ownerId)) {
+                throw createDenial("a relation that the cursor's transaction has created");
+            }
+        }
         for (Requirement requirement : requirements) {
             if (requirement.read.relation() instanceof Relation.VirtualTable table) {
                 if (isPlannedBySuperuser && !reader.administrator()) {

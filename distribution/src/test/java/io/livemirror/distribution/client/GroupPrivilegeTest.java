@@ -2,7 +2,10 @@ package io.livemirror.distribution.client;
 
 import static io.livemirror.distribution.client.ComparedServers.SUPERUSER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.distribution.fixture.Sql;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -74,6 +77,28 @@ class GroupPrivilegeTest {
         servers.compareScript(
                 "livemirror: DROP SCHEMA sales CASCADE; GRANT department TO team; REVOKE root FROM reader");
         assertThat(outcomes).containsOnly(isAllowed);
+    }
+
+    @Test
+    void refreshRunsAsTheOwner() throws Exception {
+        servers.compareScript("""
+                reader: CREATE MATERIALIZED VIEW reader.author AS SELECT current_user::text AS name
+                livemirror: REFRESH MATERIALIZED VIEW reader.author
+                reader: TABLE reader.author
+                """);
+    }
+
+    @Test
+    void cursorOnANewViewEndsWithTheMembershipInItsOwner() throws Exception {
+        servers.cluster.execute(
+                "CREATE ROLE editors; CREATE USER editor IN ROLE editors; CREATE SCHEMA drafts AUTHORIZATION editors");
+        try (Connection connection = servers.cluster.connect(1)) {
+            Sql.execute(connection, """
+                    SET ROLE editor; BEGIN; CREATE VIEW drafts.v AS SELECT generate_series(1, 3); ALTER VIEW drafts.v OWNER TO editors;
+                    DECLARE c CURSOR WITH HOLD FOR TABLE drafts.v; COMMIT; FETCH 1 c""");
+            servers.cluster.execute("REVOKE editors FROM editor");
+            assertThatThrownBy(() -> Sql.execute(connection, "FETCH 1 c")).hasMessageContaining("permission denied");
+        }
     }
 
     @Test
