@@ -50,6 +50,8 @@ class ChangingProxy:
             while data := reader.recv(1 << 18):
                 if "--without-checksums" in sys.argv:
                     data = data.replace(b"acceptsChecksums", b"ignoresChecksums")
+                    # From feature level 3, each batch also has a checksum of its own.
+                    data = data.replace(b'"featureLevel":3', b'"featureLevel":2')
                 self.match_count += data.count(SENT_TEXT.encode())
                 writer.sendall(data.replace(SENT_TEXT.encode(), self.replacement))
         with suppress(OSError):

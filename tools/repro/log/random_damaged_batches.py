@@ -50,6 +50,8 @@ class DamagingProxy:
     def damage_bytes(self, data: bytes) -> bytes:
         if not OPTIONS.bit_flips:
             data = data.replace(b"acceptsChecksums", b"ignoresChecksums")
+            # From feature level 3, each batch also has a checksum of its own.
+            data = data.replace(b'"featureLevel":3', b'"featureLevel":2')
         if OPTIONS.control or random.random() > OPTIONS.probability:
             return data
         if OPTIONS.bit_flips:
