@@ -65,6 +65,17 @@ An update of 1 of 201 columns opened a block and waited for a miss for each omit
 from computed addresses instead of through `MemorySegment` gave 44. The rest is one miss and one opened block per value,
 and only storing such an update as a difference would remove it.
 
+One value above 8 KiB in a row group made replay read the length of every omitted string, to bound a slice's memory. It now reads only
+those of the columns with a long value. `PartialUpdateBenchmark 60000` with `-DlongValueBytes=10000` took 56 to 65 µs before and 22 to 23
+after, against 22 to 25 without long values: single runs on 4 busy cores. A higher threshold was not built, because it only moves the cliff.
+
+## One large source
+
+One thread per source limited a source to 1.1 M changes/s. Tables share only the published version and two lists, so idle replay threads now take
+whole tables of a large batch, and all end within the step. The step never waits for a task that has not started, so it cannot deadlock.
+The gain is **not measured**: 4 cores cannot hold three nodes at that rate. `parcel` has at least 40% of the default workload's changes, which bounds it at 2.5 times, and
+a source with one busy table gains nothing. That would need the appends pipelined behind the lookups, which is not built.
+
 ## Idle tables
 
 Maintenance looked at each table of each source every 80 ms, and the load report computed all their statistics. Changed
