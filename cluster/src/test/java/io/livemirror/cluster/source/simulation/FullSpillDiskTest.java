@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.cluster.source.host.SourceNode;
 import io.livemirror.core.io.DiskSpace;
@@ -55,9 +56,27 @@ class FullSpillDiskTest {
     @ParameterizedTest
     @CsvSource({"1", "2", "3"})
     void followerThatRestartsWithUploadedFilesCatchesUp(long seed) throws IOException {
+        checkRestartWithUploadedFiles(seed, false);
+    }
+
+    /**
+     * An expected failure: without room to spill them, a pin keeps a closed store's write buffers in memory, and the follower
+     * does not serve until it ends. Once that is fixed, every seed must pass.
+     */
+    @Test
+    void randomPinsStillPreventThatCatchUp() {
+        assertThatThrownBy(() -> {
+                    for (long seed = 1; seed <= 32; seed++) {
+                        checkRestartWithUploadedFiles(seed, true);
+                    }
+                })
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("the watermark after 7 s");
+    }
+
+    private static void checkRestartWithUploadedFiles(long seed, boolean holdsRandomPins) throws IOException {
         try (SimulatedCluster cluster = new SimulatedCluster(seed, 3)) {
-            // Without room to spill them, a pin keeps the closed store's write buffers in memory for up to 100 s.
-            cluster.holdsRandomPins = false;
+            cluster.holdsRandomPins = holdsRandomPins;
             SimulatedSender sender = cluster.addSender();
             cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
             cluster.waitUntil("the cluster settles", cluster::isSettled);
@@ -94,7 +113,9 @@ class FullSpillDiskTest {
         long watermarkMicros = sender.savedWatermarkMicros;
         assertThat(findWatermark(cluster.getNode(2), sender)).isLessThan(watermarkMicros);
         cluster.scheduler.runFor(7 * Scheduler.SECOND);
-        assertThat(findWatermark(cluster.getNode(2), sender)).isGreaterThanOrEqualTo(watermarkMicros);
+        assertThat(findWatermark(cluster.getNode(2), sender))
+                .as("the watermark after 7 s")
+                .isGreaterThanOrEqualTo(watermarkMicros);
         cluster.checkConvergence();
     }
 
