@@ -51,6 +51,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A disk cache that is smaller than the files in use](decisions/object-cache.md)
 - [Deleting by reference, and keeping unreadable tables](decisions/object-lifetime.md)
 - [Old disks, and the tests of each rule](decisions/old-disks.md)
+- [Backlogs: the oldest watermark goes first](decisions/oldest-watermark-first.md)
 - [Pacing deletions and spills](decisions/paced-deletion.md)
 - [The partitioned exchange](decisions/partitioned-exchange.md)
 - [Following PostgreSQL](decisions/postgres-connector.md)
