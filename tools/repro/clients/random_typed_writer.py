@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""A Java client sends values of random distributions to four tables while nodes are killed. Every stored value is compared with a model.
+"""A Java client sends values of random distributions to four tables while columns are widened and nodes are killed.
 
-The variable SEED selects the history, and CLIENT_LAUNCHER another release's client. The control has no node faults.
+Every stored value is compared with a model. The variable SEED selects the history, and
+CLIENT_LAUNCHER another release's client. The control has no DDL and no node faults.
 """
 
 import os
@@ -21,6 +22,8 @@ DURATION_SECONDS = 75
 KEY_TYPES = ["bigint", "text", "uuid", "numeric(20,4)"]
 COLUMNS = ("a boolean, b smallint, c integer, d bigint, e real, f double precision, g numeric, h numeric(20,4), i timestamptz, "
            "j uuid, k bytea, l text, m varchar(400), n text")
+# The writer keeps its first definitions, so the nodes convert its batches.
+MIGRATIONS = ["ALTER b TYPE integer", "ALTER c TYPE numeric", "ALTER m TYPE text", "ALTER h TYPE numeric(24,4)", "ADD o text DEFAULT 'new'"]
 
 
 def main() -> tuple[bool, str]:
@@ -37,9 +40,14 @@ def main() -> tuple[bool, str]:
             [JAVA, f"@{HOME}/bin/jvm.options", "-Xmx1g", "-cp", class_path, Path(__file__).with_name("TypedWriter.java"),
              ingest_addresses, url, "shard", str(SEED), str(DURATION_SECONDS)], stdout=subprocess.PIPE, text=True)
         deadline = time.monotonic() + DURATION_SECONDS
+        statements = [f"ALTER TABLE shard_{index} {action}" for index in range(len(KEY_TYPES)) for action in MIGRATIONS]
+        generator.shuffle(statements)
         try:
             while writer.poll() is None and time.monotonic() < deadline and "--control" not in sys.argv:
-                time.sleep(12)
+                time.sleep(10)
+                cluster.execute(";".join(statements[:4]))
+                del statements[:4]
+                time.sleep(2)
                 cluster.kill_nodes([node["pid"] for node in generator.sample(cluster.nodes, generator.choice([1, 1, 3]))])
                 cluster.start()
             output = writer.communicate(timeout=DURATION_SECONDS + 90)[0].strip()
