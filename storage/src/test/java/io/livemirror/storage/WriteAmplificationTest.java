@@ -60,7 +60,7 @@ class WriteAmplificationTest extends ReplicaPairTest {
         for (int index = 0; index < 5; index++) {
             replicas.insertKeys(IntStream.range(index * BUFFER_ROW_COUNT, (index + 1) * BUFFER_ROW_COUNT));
             replicas.advanceHorizons();
-            replicas.finishWork(Duration.ofSeconds(5));
+            replicas.finishWork(Duration.ofSeconds(2));
         }
     }
 }

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class TableMaintenance {
     /** Sealed buffers wait for the next checkpoint while the node's write buffers take less than this fraction of its budget. */
     private static final int RETAINED_BUFFERS_DIVISOR = 8;
-    /** They stop waiting once no further buffer has been sealed for this long. */
-    private static final long MAX_SEAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** They wait no longer than the default checkpoint interval. */
+    private static final long MAX_BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** Buffers whose live rows are below this fraction are cheap to flush, and their dead rows slow the scans of a hot table. */
     private static final int HOT_BUFFERS_DIVISOR = 8;
     /** How long other sealed buffers wait for their rows to be deleted before a flush, at low memory pressure. */
@@ -58,8 +58,6 @@ final class TableMaintenance {
     private boolean hasWaitingBuffers;
     private boolean lacksRewritePermit;
     private long waitingSinceNanos;
-    private long sealedEndRowId;
-    private long lastSealNanos;
     private long nextRewritePlanningNanos;
     private int rewriteCursor;
 
@@ -184,11 +182,7 @@ final class TableMaintenance {
             waitingSinceNanos = nowNanos;
         }
         hasWaitingBuffers = !pending.isEmpty();
-        if (hasWaitingBuffers && pending.getLast().getEndRowId() != sealedEndRowId) {
-            sealedEndRowId = pending.getLast().getEndRowId();
-            lastSealNanos = nowNanos;
-        }
-        long flushEndRowId = hasWaitingBuffers ? chooseFlushEnd(pending, pressure, nowNanos) : 0;
+        long flushEndRowId = hasWaitingBuffers ? chooseFlushEnd(pending, pressure, nowNanos - waitingSinceNanos) : 0;
         if (flushEndRowId > 0) {
             hasWaitingBuffers = false;
             pending.removeIf(group -> group.getEndRowId() > flushEndRowId);
@@ -209,8 +203,7 @@ final class TableMaintenance {
     }
 
     /** Returns the row id below which pending row groups are flushed now, or 0. */
-    private long chooseFlushEnd(List<RowGroup> pending, Pressure pressure, long nowNanos) {
-        long waitedNanos = nowNanos - waitingSinceNanos;
+    private long chooseFlushEnd(List<RowGroup> pending, Pressure pressure, long waitedNanos) {
         long liveRowCount =
                 pending.stream().mapToLong(RowGroup::getLiveRowCount).sum();
         if (pressure.isAtLeast(Pressure.HIGH)
@@ -219,7 +212,7 @@ final class TableMaintenance {
             return Long.MAX_VALUE;
         }
         if (pressure == Pressure.LOW
-                && nowNanos - lastSealNanos < MAX_SEAL_INTERVAL_NANOS
+                && waitedNanos < MAX_BUFFER_RETENTION_NANOS
                 && canWaitForCheckpoint(pending, liveRowCount)) {
             return 0;
         }
