@@ -33,6 +33,7 @@ one node and the clients on four cores of a busy machine.
 
 At `2g` the cliff had only moved; see [buffer-replacement.md](buffer-replacement.md). On a `2560m` node whose pool a scan had filled, seven
 large statements raised the heap from 640 to 942 MiB. Sampled every millisecond, the process peaked at 2,203 MiB.
+A `1g` node with the same statements beside the benchmark peaked at 933 MiB.
 
 ## Wrong guesses
 
