@@ -49,7 +49,8 @@ The checkpoint interval is the same, so a restart replays as much as before.
 
 | Option, on top of the first two steps | Total | Cost |
 | --- | --- | --- |
-| Checkpoints every 30 s | 21.2 | Three times the replay after a restart, and the write buffers. `checkpoint_interval_seconds` selects it. |
+| `checkpoint_interval_seconds = 30`, with the age weight | 24.7 | Three times the replay after a restart |
+| That interval, and buffers that wait for it, without the age weight | 21.2 | Also three times the write buffers. It was merged and reverted: a small table exceeded the row groups that `GarbageCollectionTest` allows. |
 | A limit of 37.5% dead rows in files, instead of 28.5% | 22.5 | 56% dead rows in the pool and in scans. The benchmark counts those above 50% as backlog. |
 | The same for at most 524,288 more rows per table, with the age weight | 23.8; diverse 103.3 | 47% dead rows |
 | A quarter of the cost of a file in merges | 25.5 | 118 row groups |
