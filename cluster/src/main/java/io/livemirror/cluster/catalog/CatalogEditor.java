@@ -68,6 +68,12 @@ public final class CatalogEditor {
         }
     }
 
+    /** Adds a schema to which a source moves rows of {@code previousName}. Only the roles that could use that one can use it. */
+    public void addSuccessorSchema(String name, String previousName) {
+        addSchema(name);
+        access = access.withNamespace(name, access.getNamespace(previousName).createSuccessor());
+    }
+
     public void removeSchema(String name) {
         schemaNames.remove(name);
         workspaces = workspaces.withQuota(name, Workspaces.DEFAULT_QUOTA_BYTES);

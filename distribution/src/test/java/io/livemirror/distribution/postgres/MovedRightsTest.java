@@ -7,6 +7,20 @@ import org.junit.jupiter.api.Test;
 /** A source's DDL moves mirrored rows to a new schema or table, which must not give a role access to them. */
 class MovedRightsTest extends MirrorTestBase {
     @Test
+    void archivedSchemaKeepsItsUsageWhenItsNameIsReused() throws Exception {
+        String creation = "CREATE SCHEMA pay; CREATE TABLE pay.bonus (id int PRIMARY KEY)";
+        shard.execute(creation);
+        cluster.execute("CREATE USER guest; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO guest");
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "TABLE pay.bonus");
+        cluster.execute("REVOKE USAGE ON SCHEMA pay FROM PUBLIC");
+        shard.execute("ALTER SCHEMA pay RENAME TO old_pay; " + creation);
+        assertEqualAfterLoad(shard, "TABLE old_pay.bonus");
+
+        assertDenied("SET ROLE guest; TABLE old_pay.bonus");
+    }
+
+    @Test
     void renamedSchemaKeepsItsUsage() throws Exception {
         shard.execute("CREATE SCHEMA hr; CREATE TABLE hr.salary (id int PRIMARY KEY)");
         cluster.execute(shard.formatCreateSource());

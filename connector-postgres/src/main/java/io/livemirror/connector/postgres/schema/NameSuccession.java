@@ -106,11 +106,8 @@ final class NameSuccession {
         Map<String, ReleasedName> names = new HashMap<>(current.bindings().releasedNames());
         names.values().removeIf(name -> TableReplacement.findCurrentId(current, name.tableId()) == 0);
         if (released != null && !released.isAliased() && !current.schemaNames().contains(table.schemaName())) {
-            editor.addSchema(table.schemaName());
-            editor.updateAccess(access -> access.withNamespace(
-                    table.schemaName(),
-                    access.getNamespace(mirrored.definition.schema().schemaName())
-                            .createSuccessor()));
+            editor.addSuccessorSchema(
+                    table.schemaName(), mirrored.definition.schema().schemaName());
         }
         if (released != null && base.features().hasLevel2() && (inherited == null || !isReverted(inherited))) {
             names.put(

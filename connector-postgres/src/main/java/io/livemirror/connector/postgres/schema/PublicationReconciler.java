@@ -446,11 +446,17 @@ public final class PublicationReconciler {
         }
         origin.excludedColumnNames.addAll(excludedNames);
         editor.putOrigin(tableId, origin.build());
-        // Default privileges must not reach the rows that another mirrored table has had.
+        // Default rights must not reach the rows that another mirrored table has had.
         input.mappings.values().stream()
                 .filter(mapping -> mapping.tableId() != 0
                         && (mapping.source().oid() == table.oid() || isMember(table, Stream.of(mapping.source()))))
-                .forEach(mapping -> GrantRevoker.restrictTable(editor, base, findCurrentTableId(mapping), tableId));
+                .forEach(mapping -> {
+                    GrantRevoker.restrictTable(editor, base, findCurrentTableId(mapping), tableId);
+                    if (!base.schemaNames().contains(table.schemaName())) {
+                        editor.addSuccessorSchema(
+                                table.schemaName(), mapping.source().schemaName());
+                    }
+                });
         return tableId;
     }
 
