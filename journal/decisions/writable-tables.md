@@ -37,8 +37,7 @@ Creating, renaming or dropping a table is DDL, after which each connector reconc
 
 ## Mistakes
 
-- Trino reads a table with one query per source, so it would have returned each row of a writable table once per source. That was found by reading its split code, minutes after the merge.
-  Its queries set `as_of_timestamp`, which these tables cannot honor, so the server now refuses that. This also covers released plugins.
+- [Trino would have repeated each row](../bugs/trino-repeats-writable-rows.md).
 - A node that was two versions behind listed all of `catalog/`, which was harmless while only DDL made versions. It now searches forward.
 - `REFRESH` first required ownership. The comparison with PostgreSQL 18 showed that `GRANT ALL` includes `MAINTAIN`.
 - `MERGE` as one outer join would make `INSERT (id) VALUES (id)` ambiguous, which modeling tools send. It is a union of one branch per kind of match.
