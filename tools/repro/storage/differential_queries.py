@@ -221,6 +221,8 @@ class Run:
     def alter_tables(self) -> None:
         for alteration in ALTERATIONS[1:]:
             time.sleep(self.options.duration / len(ALTERATIONS))
+            if alteration.startswith("ADD COLUMN"):  # It reuses a name.
+                alteration += "".join(f", SET SOURCE shard_{index} MIGRATED AT SEQUENCE 1" for index in range(self.options.sources))
             with suppress(OSError, SqlError):
                 self.cluster.execute_sql(random.choice(self.node_ids), f"ALTER TABLE fact {alteration}")
                 log_event(alteration)
