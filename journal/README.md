@@ -85,3 +85,4 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Watermark traffic and short queries](decisions/watermark-traffic.md)
 - [Workload generator and oracle](decisions/workload-generator.md)
 - [Writable tables are file lists in the catalog](decisions/writable-tables.md)
+- [Full-size runs during the work on 0.5.0](decisions/runs-of-0.5.0.md)
