@@ -38,5 +38,6 @@ The diverse workload misses its goal of 46.5 bytes. Of a batch's 7,650 bytes, 2,
 
 - **The batch first ended with its CRC-32C.** All byte strings of one length that end with their own CRC have the same CRC, and the log's digests use that
   polynomial. Members with different batches then had equal digests, and 20 cases of `DivergentCopiesTest` failed before the change was merged. The batch has a CRC-32 instead.
-- The checksum also made members refuse the changed batches of two reproduction scripts, which test what happens when they accept them. Their proxy now reports feature level 2.
+- The checksum also made members refuse the changed batches of two reproduction scripts, which test what happens when they accept them. Their proxy now corrects the checksum. Hiding the
+  feature level was not enough, because the sender also learns it from nodes without a proxy.
 - Fuzzing found that a timestamp's precision above 6 gave an index error in all versions, instead of a message that names it.

@@ -17,6 +17,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 
+from batch_bytes import replace_last_value
 from cluster import Ingest, encode_heartbeat, encode_transaction, get_micros, require, run_main, wait_until
 from fault_cluster import INGEST_OFFSET, FaultCluster, create_fault_cluster, create_insert, poll_until, start_thread
 
@@ -50,10 +51,8 @@ class ChangingProxy:
             while data := reader.recv(1 << 18):
                 if "--without-checksums" in sys.argv:
                     data = data.replace(b"acceptsChecksums", b"ignoresChecksums")
-                    # From feature level 3, each batch also has a checksum of its own.
-                    data = data.replace(b'"featureLevel":3', b'"featureLevel":2')
-                self.match_count += data.count(SENT_TEXT.encode())
-                writer.sendall(data.replace(SENT_TEXT.encode(), self.replacement))
+                self.match_count += replace_last_value(data, SENT_TEXT.encode(), CHANGED_TEXT.encode()) != data
+                writer.sendall(replace_last_value(data, SENT_TEXT.encode(), self.replacement))
         with suppress(OSError):
             writer.shutdown(socket.SHUT_RDWR)
         reader.close()

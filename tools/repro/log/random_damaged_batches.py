@@ -16,6 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 
+from batch_bytes import replace_last_value
 from cluster import encode_heartbeat, encode_transaction, get_micros, require, run_main, wait_until
 from fault_cluster import INGEST_OFFSET, FaultCluster, create_fault_cluster, create_insert, log_event, start_thread
 from pgwire import SqlError
@@ -50,15 +51,13 @@ class DamagingProxy:
     def damage_bytes(self, data: bytes) -> bytes:
         if not OPTIONS.bit_flips:
             data = data.replace(b"acceptsChecksums", b"ignoresChecksums")
-            # From feature level 3, each batch also has a checksum of its own.
-            data = data.replace(b'"featureLevel":3', b'"featureLevel":2')
         if OPTIONS.control or random.random() > OPTIONS.probability:
             return data
         if OPTIONS.bit_flips:
             index = random.randrange(len(data))
             damaged = data[:index] + bytes([data[index] ^ 1 << random.randrange(8)]) + data[index + 1:]
         else:
-            damaged = data.replace(SENT_TEXT.encode(), (SENT_TEXT[:-1] + random.choice("xy")).encode(), 1)
+            damaged = replace_last_value(data, SENT_TEXT.encode(), (SENT_TEXT[:-1] + random.choice("xy")).encode(), 1)
         self.damage_count += damaged != data
         return damaged
 
