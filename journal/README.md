@@ -86,3 +86,4 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Workload generator and oracle](decisions/workload-generator.md)
 - [Writable tables are file lists in the catalog](decisions/writable-tables.md)
 - [Full-size runs during the work on 0.5.0](decisions/runs-of-0.5.0.md)
+- [The connector runtime is written, but not applied](decisions/unmerged-connector-runtime.md)

@@ -18,7 +18,7 @@ The share of reads that miss, for the loop of `BufferReplacementTest` over a poo
 | Decaying access counts for admission and eviction; chosen | 9.1% | 17.7% | 50.0% |
 
 Random admission is as good for one loop, but cannot prefer a dashboard's column to an analyst's, or either to a cold index page. The
-second column is above the optimum because a segment is compacted only once an eighth is unused. Second chance is in eb49f287.
+second column is above the optimum because a segment is compacted only once an eighth is unused. Second chance is in 876d987e.
 
 The benchmark of memory-budget.md at `2g`, in single runs, where the working set is about twice the pool:
 

@@ -5,16 +5,16 @@ which its cores waited for the host's.
 
 ## The shared memory budget and bit packing
 
-`bench --rate 1800000 --duration 2m --memory 16g`. 6ff9f75f also has the fixes of group J.
+`bench --rate 1800000 --duration 2m --memory 16g`. 36dd1523 also has the fixes of group J.
 
 | Commit | Passed | Lag p99 (ms) | Analyst p50; p99 (s) | CPU s per million | Disk bytes per change | Wait (s) |
 | --- | --- | --- | --- | --- | --- | --- |
 | 137332f8 | No | 321 | 24.7; timeout | 10.77 | 180 | 22 |
-| 6ff9f75f | Yes | 25 | 0.09; 0.46 | 7.66 | 125 | 3 |
+| 36dd1523 | Yes | 25 | 0.09; 0.46 | 7.66 | 125 | 3 |
 | 137332f8 | No | 542 | 9.2; timeout | 10.31 | 164 | 30 |
-| 6ff9f75f | Yes | 24 | 0.09; 0.41 | 7.53 | 124 | 4 |
+| 36dd1523 | Yes | 24 | 0.09; 0.41 | 7.53 | 124 | 4 |
 | 137332f8 | Yes | 26 | 0.58; 24.9 | 9.53 | 142 | 7 |
-| 6ff9f75f | Yes | 31 | 0.10; 0.65 | 8.12 | 123 | 10 |
+| 36dd1523 | Yes | 31 | 0.10; 0.65 | 8.12 | 123 | 10 |
 
 ## With typed batches, later flushes, pacing and the write budget
 
@@ -23,11 +23,11 @@ which its cores waited for the host's.
 | Commit | Passed | Lag p99 (ms) | Analyst p50; p99 (s) | CPU s per million | Disk bytes per change | Wait (s) |
 | --- | --- | --- | --- | --- | --- | --- |
 | 137332f8 | No | 9,657 | 11.2; timeout | 6.02 | 159 | 279 |
-| 845c09f5 | Yes | 40 | 0.11; 0.64 | 4.79 | 72 | 17 |
+| 74b87d33 | Yes | 40 | 0.11; 0.64 | 4.79 | 72 | 17 |
 | 137332f8 | No | 6,591 | 9.7; 28.7 | 5.96 | 159 | 1 |
-| 845c09f5 | Yes | 40 | 0.12; 0.90 | 4.74 | 71 | 2 |
+| 74b87d33 | Yes | 40 | 0.12; 0.90 | 4.74 | 71 | 2 |
 | 137332f8 | No | 6,057 | 8.8; 24.8 | 6.00 | 159 | 1 |
-| 845c09f5 | No | 119 | 3.2; timeout | 5.70 | 85 | 131 |
+| 74b87d33 | No | 119 | 3.2; timeout | 5.70 | 85 | 131 |
 
 - In the passing runs, the log wrote 48.6 bytes per change, flushes 11.2, rewrites 6.2, index runs 2.8 to 4.1 and deletions 1.2. Log stalls fell from
   over 20% of the time to under 0.2%, so the disk no longer limits this rate.
