@@ -21,6 +21,8 @@ parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--rounds", type=int, default=10)
 OPTIONS = parser.parse_args()
 NODE_IDS = (1, 2, 3, 4)
+# Timing decides whether a round needs a recovery, and a run without one has not tested the command.
+MAX_EXTRA_ROUND_COUNT = 30
 
 
 def main() -> tuple[bool, str]:
@@ -37,7 +39,9 @@ def main() -> tuple[bool, str]:
             for process in cluster.processes.values():
                 process.send_signal(signal.SIGCONT)
 
-        for _ in range(OPTIONS.rounds):
+        for round_index in range(OPTIONS.rounds + MAX_EXTRA_ROUND_COUNT):
+            if round_index >= OPTIONS.rounds and recovery_count:
+                break
             server_id, paused_id, *_ = faults.sample(NODE_IDS, 2)
             links = [link for link in itertools.combinations(NODE_IDS, 2) if faults.random() < (0.1 if server_id in link else 0.9)]
             cluster.blocked_links.update(links, (link[::-1] for link in links))
