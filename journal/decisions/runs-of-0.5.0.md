@@ -35,6 +35,19 @@ which its cores waited for the host's.
   so little slack is left.
 - The failed run shows what slower cores do: scans took seconds, and 10.8 bytes per change were spilled, probably for their pins. CPU time is the next bottleneck.
 
+## Scenarios with an event
+
+`bench --rate 1800000 --memory 16g --scenario NAME`, once for each commit, with durations of 130, 160 and 120 s. The last two columns are b938559b's.
+
+| Scenario | bd925029, before the speed work | b938559b | Changes/s while behind | Disk bytes per change, behind; steady |
+| --- | --- | --- | --- | --- |
+| `overload` | Did not recover | Passed; recovered in 15.5 s | 5.4 M | 116; 94 |
+| `catch-up` | Did not recover | **Failed:** recovered in 35 s, but one minute's p99 lag was 51.6 ms | 4.9 M | 96; 87 |
+| `source-down` | Failed | **Failed:** recovered in 2.5 s, but the dashboards that exclude the source had an infinite p99 | 1.8 M | 98; 80 |
+
+While behind, bd925029 saved 3.0, 3.1 and 1.8 million changes a second, at 233, 201 and 187 bytes each. Its `overload` run waited 302 s for the host.
+The excluding dashboards fail on both commits, for an unknown reason.
+
 ## The published figures of 0.3.0
 
 ```sh
