@@ -2,6 +2,7 @@
 """A node that stays paused through a put-back stores its DROP TABLE again, and discards the rows that were saved since.
 
 The operator has omitted that node from step 1 of the procedure in docs/recovery.md. --control stops it.
+--source drops the source instead, on the paused node 3, which is one of its members.
 """
 
 import shutil
@@ -13,6 +14,8 @@ from procedures import IS_CONTROL, put_back_copy
 from cluster import run_main
 from fault_cluster import create_fault_cluster, poll_until
 
+DROPS_SOURCE = "--source" in sys.argv
+
 
 def main() -> tuple[bool, str]:
     with create_fault_cluster() as cluster:
@@ -20,26 +23,31 @@ def main() -> tuple[bool, str]:
         source, = cluster.start_cluster()
         source.insert_rows(1000, 1000)
         source.ingest.kill()
-        cluster.extra_config = ["gateway_only = true"]
-        cluster.start_nodes(4)
-        cluster.extra_config = []
-        cluster.wait_until_ready(4)
-        cluster.kill_nodes(1, 2, 3, signal_number=signal.SIGTERM)
+        if not DROPS_SOURCE:
+            cluster.extra_config = ["gateway_only = true"]
+            cluster.start_nodes(4)
+            cluster.extra_config = []
+            cluster.wait_until_ready(4)
+        paused_id, node_ids = (3, (1, 2)) if DROPS_SOURCE else (4, (1, 2, 3))
+        cluster.kill_nodes(*node_ids, signal_number=signal.SIGTERM)
         shutil.copytree(cluster.object_directory, cluster.directory / "copy")
-        cluster.execute_sql(4, "DROP TABLE item")
-        cluster.processes[4].send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
+        cluster.execute_sql(paused_id, f"DROP SOURCE {source.name}" if DROPS_SOURCE else "DROP TABLE item")
+        cluster.processes[paused_id].send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
         put_back_copy(cluster)
-        cluster.start_nodes(1, 2, 3)
-        cluster.wait_for_sql(1, 2, 3)
-        cluster.run_admin(1, "recover", "--from-checkpoint")
+        cluster.start_nodes(*node_ids)
+        cluster.wait_for_sql(*node_ids)
+        cluster.run_admin(1, "recover", "--from-checkpoint", *(["--lost-nodes", "3"] if DROPS_SOURCE else []))
         source.restart_sender(1)
         source.insert_rows(1000, 1000)
-        cluster.processes[4].send_signal(signal.SIGCONT)
+        cluster.processes[paused_id].send_signal(signal.SIGCONT)
+        has_stopped = poll_until(lambda: cluster.processes[paused_id].poll() is not None, 15)
         if poll_until(lambda: not cluster.execute_sql(1, "SELECT 1 FROM pg_tables WHERE tablename = 'item'").rows, 15):
             return False, "the resumed node has dropped the table"
+        if not has_stopped:
+            return False, "the resumed node runs with a discarded catalog"
         source.start_stream(2, 0.1)
-        cluster.require_exact_result(1, 2, 3, timeout=15)
-        return True, "nodes 1 to 3 have the rows that were saved after the put-back"
+        cluster.require_exact_result(*node_ids, timeout=15)
+        return True, f"nodes {node_ids} have the rows that were saved after the put-back"
 
 
 sys.argv.append("--in-place")

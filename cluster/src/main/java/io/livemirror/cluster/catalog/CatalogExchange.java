@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -26,6 +27,9 @@ import java.util.zip.InflaterInputStream;
 /**
  * Passes catalog versions between nodes, so that a node which cannot reach the object store still has the newest. It has
  * no thread of its own. Thread-safe.
+ *
+ * <p>A peer that was paused through a put-back of the store has a discarded history. So a process adopts a peer's version only
+ * if its {@linkplain CatalogService.Observation observation} names that process, and otherwise reads the store.
  */
 public final class CatalogExchange implements MessageReceiver {
     /** The sender's version, and a request for any newer one. */
@@ -34,12 +38,21 @@ public final class CatalogExchange implements MessageReceiver {
     private static final byte CONTENT = 2;
     /** The sender's version, in reply to a content. */
     private static final byte ACKNOWLEDGEMENT = 3;
+    /** The sender's version and the random id of its process. Only at feature level 3. */
+    private static final byte PROCESS = 4;
+    /** A version, the count and the process ids of its observation, and its compressed object. Only at feature level 3. */
+    private static final byte OBSERVATION = 5;
 
     private static final long MIN_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final CatalogService catalogs;
     private final Transport transport;
     private final Executor executor;
+    private final StoreReader storeReader;
+    private final long processId = ThreadLocalRandom.current().nextLong();
+    /** The peers whose version was not adopted, and which wait for this node to read it from the store. */
+    private final Set<Integer> waitingNodeIds = new TreeSet<>();
+
     private final Map<Integer, Long> acknowledgedVersions = new HashMap<>();
     private final Set<Integer> unreachableNodeIds = new HashSet<>();
     /** By node id, when the unanswered request for its version was first sent, and when the last answered one was. */
@@ -51,11 +64,20 @@ public final class CatalogExchange implements MessageReceiver {
 
     private record Content(long version, ByteBuffer compressed) {}
 
+    /** This node's access to the stored catalog. No method blocks. */
+    public interface StoreReader {
+        void requestRead();
+
+        boolean isStoreUnavailable();
+    }
+
     /** Creates the receiver of {@link Channel#CATALOG}. {@code executor} encodes and decodes, and does no I/O. */
-    public CatalogExchange(CatalogService catalogs, Transport transport, Executor executor) {
+    public CatalogExchange(CatalogService catalogs, Transport transport, Executor executor, StoreReader storeReader) {
         this.catalogs = catalogs;
         this.transport = transport;
         this.executor = executor;
+        this.storeReader = storeReader;
+        catalogs.addListener(_ -> executor.execute(this::notifyWaitingNodes));
         transport.register(Channel.CATALOG, this);
     }
 
@@ -68,13 +90,20 @@ public final class CatalogExchange implements MessageReceiver {
     public void onMessage(int senderNodeId, ByteBuffer message) {
         byte type = message.get();
         long version = message.getLong();
+        if (type == PROCESS && catalogs.recordPeerProcess(senderNodeId, message.getLong())) {
+            resetVersion(senderNodeId, version);
+        }
         recordVersion(senderNodeId, version);
         if (type == REQUEST && version < catalogs.getCatalog().version()) {
             executor.execute(() -> sendCatalog(senderNodeId));
-        } else if (type == CONTENT) {
+        } else if (type == CONTENT || type == OBSERVATION) {
+            Set<Long> processIds = new HashSet<>();
+            for (int count = type == OBSERVATION ? message.getInt() : 0; count > 0; count--) {
+                processIds.add(message.getLong());
+            }
             byte[] compressed = new byte[message.remaining()];
             message.get(compressed);
-            executor.execute(() -> adoptCatalog(senderNodeId, version, compressed));
+            executor.execute(() -> adoptCatalog(senderNodeId, version, processIds, compressed));
         } else if (type == ACKNOWLEDGEMENT
                 && recordAnswer(senderNodeId)
                 && version > catalogs.getCatalog().version()) {
@@ -86,6 +115,17 @@ public final class CatalogExchange implements MessageReceiver {
     public synchronized void onDisconnected(int nodeId) {
         unreachableNodeIds.add(nodeId);
         notifyAll();
+    }
+
+    /** Sends this process's id to all peers. */
+    public void announceProcess() {
+        Catalog catalog = catalogs.getCatalog();
+        if (catalog.features().hasLevel3()) {
+            for (int nodeId : listPeerIds()) {
+                ByteBuffer body = ByteBuffer.allocate(Long.BYTES).putLong(0, processId);
+                transport.send(nodeId, Channel.CATALOG, encodeHeader(PROCESS, catalog.version()), body);
+            }
+        }
     }
 
     /** Returns this node, and the peers that have synced {@code version} to their disks. */
@@ -189,8 +229,24 @@ public final class CatalogExchange implements MessageReceiver {
         notifyAll();
     }
 
+    /** The previous process of {@code nodeId} can have had a higher version, of a discarded history. */
+    private synchronized void resetVersion(int nodeId, long version) {
+        acknowledgedVersions.put(nodeId, version);
+    }
+
+    private void notifyWaitingNodes() {
+        List<Integer> nodeIds;
+        synchronized (this) {
+            nodeIds = List.copyOf(waitingNodeIds);
+            waitingNodeIds.clear();
+        }
+        nodeIds.forEach(nodeId ->
+                requestCatalog(transport, nodeId, catalogs.getCatalog().version()));
+    }
+
     private void sendCatalog(int nodeId) {
-        Catalog catalog = catalogs.getCatalog();
+        CatalogService.Observation observation = catalogs.getObservation();
+        Catalog catalog = observation.catalog();
         Content current = content;
         if (current.version < catalog.version()) {
             ByteArrayOutputStream compressed = new ByteArrayOutputStream();
@@ -202,13 +258,40 @@ public final class CatalogExchange implements MessageReceiver {
             current = new Content(catalog.version(), ByteBuffer.wrap(compressed.toByteArray()));
             content = current;
         }
-        transport.send(nodeId, Channel.CATALOG, encodeHeader(CONTENT, current.version), current.compressed);
+        if (current.version != catalog.version()) {
+            // Another thread has encoded a newer version, which has another observation.
+            sendCatalog(nodeId);
+        } else if (catalog.features().hasLevel3()) {
+            int count = observation.processIds().size();
+            ByteBuffer processIds =
+                    ByteBuffer.allocate(Integer.BYTES + count * Long.BYTES).putInt(count);
+            observation.processIds().forEach(processIds::putLong);
+            transport.send(
+                    nodeId,
+                    Channel.CATALOG,
+                    encodeHeader(OBSERVATION, current.version),
+                    processIds.flip(),
+                    current.compressed);
+        } else {
+            transport.send(nodeId, Channel.CATALOG, encodeHeader(CONTENT, current.version), current.compressed);
+        }
     }
 
-    private void adoptCatalog(int senderNodeId, long version, byte[] compressed) {
+    private void adoptCatalog(int senderNodeId, long version, Set<Long> processIds, byte[] compressed) {
         if (version > catalogs.getCatalog().version()) {
             try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-                catalogs.publish(CatalogStore.decodeCatalog(input.readAllBytes(), "from node " + senderNodeId));
+                Catalog received = CatalogStore.decodeCatalog(input.readAllBytes(), "from node " + senderNodeId);
+                // Below feature level 3 no node sends observations, and an outage of the store must not stop the
+                // cluster.
+                if (processIds.contains(processId)
+                        || (!received.features().hasLevel3() && storeReader.isStoreUnavailable())) {
+                    catalogs.publish(new CatalogService.Observation(received, processIds));
+                } else {
+                    synchronized (this) {
+                        waitingNodeIds.add(senderNodeId);
+                    }
+                    storeReader.requestRead();
+                }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

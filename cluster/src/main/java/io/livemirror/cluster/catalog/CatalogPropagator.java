@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Keeps this node's catalog current: it runs the {@link CatalogExchange}, and polls the object store. A read of the store
  * <em>confirms</em> the catalog as of its start. While the store is unavailable, the versions of a majority of the nodes do.
  */
-public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
+public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange.StoreReader, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogPropagator.class);
     private static final long POLL_INTERVAL_MILLIS = 1000;
     private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(1);
@@ -53,10 +53,11 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
     private volatile long tablesVersion;
 
     private Catalog previousCatalog;
+    private boolean isReadRequested;
 
     private CatalogPropagator(CatalogService catalogs, Transport transport) {
         this.catalogs = catalogs;
-        exchange = new CatalogExchange(catalogs, transport, executor);
+        exchange = new CatalogExchange(catalogs, transport, executor, this);
         previousCatalog = catalogs.getCatalog();
         voters = new VoterHistory(exchange, previousCatalog);
         tablesVersion = previousCatalog.definitionVersion();
@@ -67,6 +68,7 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
         catalogs.addListener(propagator.voters::recordCatalog);
         catalogs.addListener(propagator::recordRevocation);
         catalogs.setAnnouncer(propagator::announceVersion);
+        propagator.exchange.announceProcess();
         var _ = propagator.executor.scheduleWithFixedDelay(
                 propagator::requestConfirmation, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         return propagator;
@@ -244,11 +246,20 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
         return true;
     }
 
-    private boolean isStoreUnavailable() {
+    @Override
+    public synchronized void requestRead() {
+        // A running read can have missed the version.
+        isReadRequested = isReading;
+        startRead();
+    }
+
+    @Override
+    public boolean isStoreUnavailable() {
         return readFailure != null || (isReading && System.nanoTime() - readStartNanos > STORE_TIMEOUT.toNanos());
     }
 
     private void requestConfirmation() {
+        exchange.announceProcess();
         // The answer may be needed when the peers are no longer reachable.
         checkReplication(getCatalog());
         startRead();
@@ -276,7 +287,14 @@ public final class CatalogPropagator implements GatewayCatalogs, AutoCloseable {
             }
             readFailure = e;
         } finally {
-            isReading = false;
+            finishRead();
+        }
+    }
+
+    private synchronized void finishRead() {
+        isReading = false;
+        if (isReadRequested && readFailure == null) {
+            requestRead();
         }
     }
 }

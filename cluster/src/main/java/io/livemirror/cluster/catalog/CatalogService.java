@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -26,7 +29,14 @@ public final class CatalogService {
     private final ReentrantLock lock = new ReentrantLock();
     private final List<Consumer<Catalog>> listeners = new CopyOnWriteArrayList<>();
     private volatile LongConsumer announcer = _ -> {};
-    private volatile Catalog catalog;
+    private final Map<Integer, Long> peerProcessIds = new ConcurrentHashMap<>();
+    private volatile Observation observation;
+
+    /**
+     * A version that was in the object store after each of the processes {@code processIds} had started. It therefore
+     * belongs to no history that a put-back before those starts has discarded.
+     */
+    record Observation(Catalog catalog, Set<Long> processIds) {}
 
     /** Creates a service that keeps no local copy. */
     public CatalogService(ObjectStore objectStore) throws IOException {
@@ -47,36 +57,42 @@ public final class CatalogService {
             }
             store.create(Catalog.createInitial(UUID.randomUUID().toString()));
         }
-        catalog = store.readNewest(known);
+        Catalog catalog = store.readNewest(known, true);
+        observation = new Observation(catalog, Set.of());
         store.recordOwner(catalog.clusterId());
         writeLocalCopy(localFile, catalog);
     }
 
     /** Returns the newest version that this node knows. Never blocks. */
     public Catalog getCatalog() {
-        return catalog;
+        return observation.catalog;
     }
 
     /** Reads any newer version from the object store, and returns the newest. */
     public Catalog refresh() {
         try {
-            Catalog newer = store.readNewerThan(catalog.version());
+            Set<Long> processIds = listPeerProcessIds();
+            Catalog newer = store.readNewerThan(getCatalog().version());
             if (newer != null) {
-                publish(newer);
+                publish(new Observation(newer, processIds));
+            } else if (hasNewPeerProcess()) {
+                repairStore();
             }
-            return catalog;
+            return getCatalog();
         } catch (IOException e) {
             throw createUnavailable(e);
         }
     }
 
-    /** Stores this node's version again if it is the newest, and the object store has lost or damaged it. */
+    /**
+     * Stores this node's version again if it is the newest, and the object store has lost or damaged it. Throws {@link
+     * SqlState#CONFIG_FILE_ERROR} if the store has another history, or an older version with data that this one drops.
+     */
     public void repairStore() {
         try {
-            Catalog known = catalog;
-            if (!store.containsCatalog(known)) {
-                publish(store.readNewest(known));
-            }
+            Set<Long> processIds = listPeerProcessIds();
+            Catalog known = getCatalog();
+            publish(new Observation(store.containsCatalog(known) ? known : store.readNewest(known, false), processIds));
         } catch (IOException e) {
             throw createUnavailable(e);
         }
@@ -96,26 +112,53 @@ public final class CatalogService {
     /** Calls {@code listener} now and with each newer version that this node loads, in order. It must not block. */
     public synchronized void addListener(Consumer<Catalog> listener) {
         listeners.add(listener);
-        listener.accept(catalog);
+        listener.accept(getCatalog());
     }
 
     void setAnnouncer(LongConsumer versionAnnouncer) {
         announcer = versionAnnouncer;
     }
 
+    /** Returns whether a peer has started, possibly on a store that was put back, since this node's version was last in the store. */
+    public boolean hasNewPeerProcess() {
+        return !observation.processIds.containsAll(peerProcessIds.values());
+    }
+
+    Observation getObservation() {
+        return observation;
+    }
+
+    /** Records that {@code processId} has started as {@code nodeId}, and returns whether it replaces another process. */
+    boolean recordPeerProcess(int nodeId, long processId) {
+        Long previousId = peerProcessIds.put(nodeId, processId);
+        return previousId != null && previousId != processId;
+    }
+
     /** Adopts a stored version unless a newer one is known. It does not wait for calls to the object store. */
-    synchronized void publish(Catalog stored) {
-        if (stored.version() > catalog.version()) {
-            CatalogStore.checkSameHistory(catalog, stored);
-            writeLocalCopy(localFile, stored);
-            catalog = stored;
-            listeners.forEach(listener -> listener.accept(stored));
+    synchronized void publish(Observation observed) {
+        Catalog known = getCatalog();
+        Catalog stored = observed.catalog;
+        if (stored.version() < known.version()) {
+            return;
         }
+        CatalogStore.checkSameHistory(known, stored);
+        if (stored.version() == known.version()) {
+            observation = new Observation(known, observed.processIds);
+            return;
+        }
+        writeLocalCopy(localFile, stored);
+        observation = observed;
+        listeners.forEach(listener -> listener.accept(stored));
+    }
+
+    private Set<Long> listPeerProcessIds() {
+        return Set.copyOf(peerProcessIds.values());
     }
 
     private Catalog storeEdit(Consumer<CatalogEditor> edit) {
         lock.lock();
         try {
+            Set<Long> processIds = listPeerProcessIds();
             repairStore();
             while (true) {
                 Catalog base = refresh();
@@ -125,7 +168,7 @@ public final class CatalogService {
                 if (edited.version() == base.version()) {
                     return base;
                 }
-                if (commitVersion(edited)) {
+                if (commitVersion(edited, processIds)) {
                     store.writeTombstones(edited.version());
                     return edited;
                 }
@@ -136,12 +179,12 @@ public final class CatalogService {
     }
 
     /** Stores and publishes {@code edited}. Returns false only if another edit is proved to have its version number. */
-    private boolean commitVersion(Catalog edited) {
+    private boolean commitVersion(Catalog edited, Set<Long> processIds) {
         try {
             IOException putFailure = null;
             try {
                 if (store.create(edited)) {
-                    publish(edited);
+                    publish(new Observation(edited, processIds));
                     return true;
                 }
             } catch (IOException e) {

@@ -133,7 +133,7 @@ public final class CatalogStore {
             }
             if (newest == null) {
                 Catalog probed = probeNewest(next);
-                return probed != null ? probed : readNewest(null);
+                return probed != null ? probed : readNewest(null, false);
             }
         }
     }
@@ -188,8 +188,10 @@ public final class CatalogStore {
     /**
      * Returns the newest catalog. If that is {@code known}, a node's own copy, and the store has lost or damaged it, this
      * stores it again. Throws {@link SqlState#DATA_CORRUPTED} if only another node's copy can repair the store.
+     *
+     * @param mayDropData whether {@code known} may replace an intact older version that has data which it lacks
      */
-    Catalog readNewest(@Nullable Catalog known) throws IOException {
+    Catalog readNewest(@Nullable Catalog known, boolean mayDropData) throws IOException {
         while (true) {
             long version = findNewestVersion();
             Catalog stored = version == 0 ? null : findCatalog(version);
@@ -208,6 +210,13 @@ public final class CatalogStore {
             }
             if (known == null || known.version() < neededVersion) {
                 throw describeLoss(version, neededVersion);
+            }
+            if (stored != null && !mayDropData && new CatalogComparison(known, stored).dropsData()) {
+                throw new LivemirrorException(
+                        SqlState.CONFIG_FILE_ERROR,
+                        ("object_store was put back to catalog version %d while this node ran, and this node's version %d drops"
+                                        + " data that other nodes may have saved since. Restart this node")
+                                .formatted(version, known.version()));
             }
             if (known.version() == version) {
                 objectStore.put(formatKey(version), MemorySegment.ofArray(encodeCatalog(known)));

@@ -426,7 +426,7 @@ public final class NodeRegistration implements AutoCloseable {
                 answeredRequest = request;
             }
             recordProcessStart();
-            if (isNewRequest || ++pollCount % POLLS_PER_CATALOG_CHECK == 0) {
+            if (isNewRequest || catalogs.hasNewPeerProcess() || ++pollCount % POLLS_PER_CATALOG_CHECK == 0) {
                 catalogs.repairStore();
                 previousFailure = "";
             }

@@ -82,6 +82,7 @@ public final class TableFileCollector implements AutoCloseable {
                 .forEach(response -> keys.removeAll(response.keys));
         keys.removeAll(store.listLeasedKeys());
         // A writer ends its lease after its commit, so the catalog is read after the leases.
+        catalogs.repairStore();
         Catalog newest = catalogs.refresh();
         newest.getWorkspaces().listFileKeys().forEach(keys::remove);
         keys.removeIf(key -> belongsToPeer(key, newest));

@@ -168,6 +168,24 @@ class CatalogServiceTest {
     }
 
     @Test
+    void runningNodeDoesNotApplyItsDropToAStoreThatWasPutBack() throws IOException {
+        CatalogService paused = new CatalogService(store);
+        Catalog expected = paused.update(editor -> {
+            editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "a", false));
+            editor.createSource("shard", false, null);
+        });
+        String key = store.list("catalog/").getLast();
+        byte[] content = store.get(key);
+        paused.update(editor -> editor.removeObject(expected.findSource("shard").id()));
+        store.delete(store.list("catalog/").getLast());
+        store.put(key, MemorySegment.ofArray(content));
+
+        assertThatThrownBy(paused::repairStore).hasMessageContaining("was put back");
+        assertThatThrownBy(() -> addSchemas(paused, "a")).hasMessageContaining("was put back");
+        assertThat(new CatalogService(store).getCatalog()).isEqualTo(expected);
+    }
+
+    @Test
     void nodeWritesNothingToAnEmptyStoreThatIsNotItsOwn(@TempDir Path directory) throws IOException {
         Path localFile = directory.resolve("catalog");
         addSchemas(new CatalogService(store, localFile), "a");

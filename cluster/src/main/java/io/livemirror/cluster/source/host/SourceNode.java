@@ -127,7 +127,7 @@ public final class SourceNode implements IngestService, ServingStores {
                 new SharedWindow(options.log().totalWindowBytes()));
         horizonGraceMicros = TimeUnit.MICROSECONDS.convert(options.horizonGrace());
         storeProbe = new StoreProbe(replayEnvironment);
-        objects = new ObjectService(transport, replayEnvironment, catalog, this::findSession);
+        objects = new ObjectService(transport, replayEnvironment, catalog, catalogs::repairStore, this::findSession);
 
         ingestEnvironment = new IngestEnvironment(
                 catalogs,

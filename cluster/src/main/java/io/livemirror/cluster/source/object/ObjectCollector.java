@@ -56,14 +56,18 @@ final class ObjectCollector {
     private long passIntervalMicros = PASS_INTERVAL_MICROS;
     private @Nullable Request request;
 
+    private record Listing(long startMicros, ObjectContext.BlockingCall<ObjectInventory.DeletionCandidates> call) {}
+
     private final class Request {
         final long id = ++lastRequestId;
         final ObjectInventory.DeletionCandidates candidates;
+        final Listing listing;
         final Set<ObjectName> unreferencedNames;
         final Set<Integer> pendingNodeIds = new TreeSet<>(unansweredCounts.keySet());
         long nextSendMicros = Long.MIN_VALUE;
 
-        Request(ObjectInventory.DeletionCandidates candidates) {
+        Request(Listing listing, ObjectInventory.DeletionCandidates candidates) {
+            this.listing = listing;
             this.candidates = candidates;
             unreferencedNames = new LinkedHashSet<>(candidates.names());
         }
@@ -124,25 +128,30 @@ final class ObjectCollector {
             isRunning = true;
             nextPassMicros = Long.MAX_VALUE;
             GarbageObjects listed = isDropped ? null : Objects.requireNonNull(garbage);
-            context.runBlocking(
-                    "list the garbage of sourceId=" + sourceId,
+            Listing listing = new Listing(
+                    nowMicros,
                     () -> listed == null
                             ? listDroppedObjects()
-                            : context.getInventory(sourceId).listCandidates(listed, pinnedTimestamps),
-                    candidates -> candidates.ifPresentOrElse(this::requestRelease, () -> finishPass(false)));
+                            : context.getInventory(sourceId).listCandidates(listed, pinnedTimestamps));
+            context.runBlocking(
+                    "list the garbage of sourceId=" + sourceId,
+                    listing.call,
+                    result -> result.ifPresentOrElse(
+                            candidates -> requestRelease(listing, candidates), () -> finishPass(false)));
         }
     }
 
     private ObjectInventory.DeletionCandidates listDroppedObjects() throws IOException {
+        context.catalogCheck().run();
         context.environment().storage().getDroppedSources().addSource(sourceId);
         return context.getInventory(sourceId).listUnheldObjects();
     }
 
-    private void requestRelease(ObjectInventory.DeletionCandidates candidates) {
+    private void requestRelease(Listing listing, ObjectInventory.DeletionCandidates candidates) {
         Duration interval = ObjectInventory.computeListingInterval(candidates.otherObjectCount());
         nextListingMicros = context.getMicros() + TimeUnit.MICROSECONDS.convert(interval);
         listVoterIds().forEach(this::addReader);
-        request = new Request(candidates);
+        request = new Request(listing, candidates);
         context.getReferences()
                 .releaseObjects(sourceId, context.transport().getLocalNodeId(), candidates.names())
                 .forEach(request.unreferencedNames::remove);
@@ -220,9 +229,18 @@ final class ObjectCollector {
                             == answered.candidates.names().size();
             // A drop during this pass has made another one due.
             boolean removesSource = isComplete && isDropped && nextPassMicros == Long.MAX_VALUE;
+            boolean isDelayed = context.getMicros() - answered.listing.startMicros >= REQUEST_INTERVAL_MICROS;
             context.runBlocking(
                     "delete the garbage of sourceId=" + sourceId,
                     () -> {
+                        // An older copy of the store, whose checkpoint needs these objects, can have been put back
+                        // meanwhile.
+                        if (isDelayed
+                                && !answered.unreferencedNames.isEmpty()
+                                && !Set.copyOf(answered.listing.call.call().names())
+                                        .containsAll(answered.unreferencedNames)) {
+                            return false;
+                        }
                         context.getInventory(sourceId).deleteObjects(answered.unreferencedNames);
                         if (removesSource) {
                             context.environment().storage().getDroppedSources().removeSource(sourceId);

@@ -16,7 +16,10 @@ import org.slf4j.LoggerFactory;
 
 /** What the parts of an {@link ObjectService} share. */
 record ObjectContext(
-        Transport transport, ReplayEnvironment environment, IntFunction<@Nullable ReplaySession> sessions) {
+        Transport transport,
+        ReplayEnvironment environment,
+        Runnable catalogCheck,
+        IntFunction<@Nullable ReplaySession> sessions) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ObjectService.class);
 
     interface BlockingCall<T> {

@@ -43,14 +43,18 @@ public final class ObjectService {
 
     private record Repair(int sourceId, ObjectName name, boolean isForPeer) {}
 
-    /** {@code sessions} returns this node's replay of the source with a given id, if it has one. */
+    /**
+     * {@code catalogCheck} throws unless the object store has this node's catalog or a descendant. {@code sessions} returns this
+     * node's replay of the source with a given id, if it has one.
+     */
     public ObjectService(
             Transport transport,
             ReplayEnvironment environment,
             Catalog catalog,
+            Runnable catalogCheck,
             IntFunction<@Nullable ReplaySession> sessions) {
         this.catalog = catalog;
-        context = new ObjectContext(transport, environment, sessions);
+        context = new ObjectContext(transport, environment, catalogCheck, sessions);
         scrubber = new ObjectScrubber(context);
         transport.register(Channel.REPAIR, new MessageReceiver() {
             @Override

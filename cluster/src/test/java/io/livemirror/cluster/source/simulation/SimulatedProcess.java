@@ -35,7 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /** One run of a node: the production {@link SourceNode} and storage engine on simulated threads. */
-final class SimulatedProcess {
+final class SimulatedProcess implements CatalogExchange.StoreReader {
     final SourceNode sourceNode;
     final Balancer balancer;
     final List<SnapshotPin> openPins = new ArrayList<>();
@@ -51,6 +51,7 @@ final class SimulatedProcess {
     private final Queue<Runnable> storageTasks = new ArrayDeque<>();
     private final FaultyObjectStore objectStore;
     private final SimulatedReplayThreads replayThreads;
+    private final CatalogExchange exchange;
     private boolean running = true;
     private boolean paused;
     private long cycleNanos = Long.MAX_VALUE;
@@ -86,7 +87,8 @@ final class SimulatedProcess {
                 createExecutor(() -> node.addedWriteNanos, () -> node.maximumWriteNanos),
                 createExecutor(() -> Scheduler.MILLISECOND));
         Transport transport = cluster.network.connect(node.id, this::runTask);
-        var _ = new CatalogExchange(catalogs, transport, backgroundExecutor);
+        exchange = new CatalogExchange(catalogs, transport, backgroundExecutor, this);
+        exchange.announceProcess();
         sourceNode = new SourceNode(
                 cluster.options,
                 environment,
@@ -110,9 +112,20 @@ final class SimulatedProcess {
     }
 
     void refreshCatalog() {
-        if (!node.objectStore.isUnreachable) {
+        runTask(exchange::announceProcess);
+        requestRead();
+    }
+
+    @Override
+    public void requestRead() {
+        if (!isStoreUnavailable()) {
             runTask(catalogs::refresh);
         }
+    }
+
+    @Override
+    public boolean isStoreUnavailable() {
+        return node.objectStore.isUnreachable;
     }
 
     boolean isResponsive() {
