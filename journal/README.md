@@ -15,6 +15,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The change batch format](decisions/change-batches.md)
 - [Encoding batches by type](decisions/typed-batches.md)
 - [Adaptive batching](decisions/adaptive-batching.md)
+- [Simulating registration and the catalog](decisions/catalog-simulation.md)
 - [Cluster runs of release 0.2.0](decisions/cluster-runs-0.2.0.md)
 - [Cluster runs and long tests of release 0.3.0](decisions/cluster-runs-0.3.0.md)
 - [Code review](decisions/code-review.md)

@@ -43,9 +43,7 @@ Three drafts of the script showed nothing: `ingest` refuses a row that arrives a
 **Left.**
 
 - A client of 0.4.0 is fenced after an undetected put-back only by `admin adopt-store`. The procedure's first step therefore still stops the senders.
-- A node that is paused through a put-back, against that step, applies its drop without these checks (`tools/repro/operator/paused_node_restores_its_drop.py`). A check in `repairStore` would not suffice,
-  because peers also adopt its catalog directly, which they must while the store is down.
-- A fork more than 256 versions ago, in the same incarnation, is detected only by its next id. In a test with 270 versions, the node adopted the store's history without `admin adopt-store`, and no row was lost.
+- A paused node, and a fork more than 256 versions ago, were fixed later: see [J18](j18-paused-node-restores-its-drop.md) and [the simulation](../decisions/catalog-simulation.md).
 
 **Tests.** `PutBackStoreTest`: `dropOfAMinorityWaitsWhateverItsFileTime`, `forkedNodeWaitsUntilItAdoptsTheStore` and `detectedPutBackFencesTheSendersOnce`. `CatalogComparisonTest`, `DescribedHistoryTest`.
 

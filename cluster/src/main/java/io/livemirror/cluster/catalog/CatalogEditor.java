@@ -181,12 +181,20 @@ public final class CatalogEditor {
 
     /** Returns the next version, or the base if nothing changed. */
     public Catalog build() {
+        return build(false);
+    }
+
+    /** {@code startsBranch} adds the new version to {@link ClusterIdentity#branchIds}. */
+    Catalog build(boolean startsBranch) {
         if (getCatalog().equals(base)) {
             return base;
         }
         long version = base.version() + 1;
+        ClusterIdentity next = identity.withNextVersionId();
         return buildVersion(
-                version, changesOnlyPlacement() ? base.definitionVersion() : version, identity.withNextVersionId());
+                version,
+                changesOnlyPlacement() ? base.definitionVersion() : version,
+                startsBranch && features.hasLevel3() ? next.withBranch(version) : next);
     }
 
     private boolean changesOnlyPlacement() {

@@ -46,6 +46,7 @@ public final class CatalogExchange implements MessageReceiver {
     private static final long MIN_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final CatalogService catalogs;
+    private final CatalogEnvironment environment;
     private final Transport transport;
     private final Executor executor;
     private final StoreReader storeReader;
@@ -59,7 +60,7 @@ public final class CatalogExchange implements MessageReceiver {
     private final Map<Integer, Long> requestNanos = new HashMap<>();
 
     private final Map<Integer, Long> confirmedNanos = new HashMap<>();
-    private long lastRequestNanos = System.nanoTime() - MIN_REQUEST_INTERVAL_NANOS;
+    private long lastRequestNanos;
     private volatile Content content = new Content(0, ByteBuffer.allocate(0));
 
     private record Content(long version, ByteBuffer compressed) {}
@@ -74,6 +75,8 @@ public final class CatalogExchange implements MessageReceiver {
     /** Creates the receiver of {@link Channel#CATALOG}. {@code executor} encodes and decodes, and does no I/O. */
     public CatalogExchange(CatalogService catalogs, Transport transport, Executor executor, StoreReader storeReader) {
         this.catalogs = catalogs;
+        environment = catalogs.getEnvironment();
+        lastRequestNanos = environment.getMonotonicNanos() - MIN_REQUEST_INTERVAL_NANOS;
         this.transport = transport;
         this.executor = executor;
         this.storeReader = storeReader;
@@ -148,7 +151,7 @@ public final class CatalogExchange implements MessageReceiver {
     void announceVersion(long version, Duration timeout) {
         List<Integer> peerIds = listPeerIds();
         peerIds.forEach(this::sendCatalog);
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long deadlineNanos = environment.getMonotonicNanos() + timeout.toNanos();
         try {
             for (int nodeId : peerIds) {
                 waitForAcknowledgement(nodeId, version, deadlineNanos);
@@ -160,11 +163,11 @@ public final class CatalogExchange implements MessageReceiver {
 
     /** Waits until every node, reachable or not, has {@code version}. */
     synchronized void waitForAllNodes(long version, Duration timeout) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long deadlineNanos = environment.getMonotonicNanos() + timeout.toNanos();
         try {
             while (listPeerIds().stream().anyMatch(nodeId -> acknowledgedVersions.getOrDefault(nodeId, 0L) < version)
-                    && deadlineNanos - System.nanoTime() > 0) {
-                TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+                    && deadlineNanos - environment.getMonotonicNanos() > 0) {
+                environment.waitForNotification(this, deadlineNanos - environment.getMonotonicNanos());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -175,7 +178,7 @@ public final class CatalogExchange implements MessageReceiver {
     void requestVersions() {
         List<Integer> peerIds = listPeerIds();
         synchronized (this) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = environment.getMonotonicNanos();
             if (nowNanos - lastRequestNanos < MIN_REQUEST_INTERVAL_NANOS) {
                 return;
             }
@@ -215,11 +218,11 @@ public final class CatalogExchange implements MessageReceiver {
     private synchronized void waitForAcknowledgement(int nodeId, long version, long deadlineNanos)
             throws InterruptedException {
         while (acknowledgedVersions.getOrDefault(nodeId, 0L) < version && !unreachableNodeIds.contains(nodeId)) {
-            long remainingNanos = deadlineNanos - System.nanoTime();
+            long remainingNanos = deadlineNanos - environment.getMonotonicNanos();
             if (remainingNanos <= 0) {
                 unreachableNodeIds.add(nodeId);
             }
-            TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+            environment.waitForNotification(this, remainingNanos);
         }
     }
 
@@ -281,6 +284,10 @@ public final class CatalogExchange implements MessageReceiver {
         if (version > catalogs.getCatalog().version()) {
             try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
                 Catalog received = CatalogStore.decodeCatalog(input.readAllBytes(), "from node " + senderNodeId);
+                if (!CatalogStore.hasSameHistory(catalogs.getCatalog(), received)) {
+                    // The node whose history the store lacks stops at its next check.
+                    return;
+                }
                 // Below feature level 3 no node sends observations, and an outage of the store must not stop the
                 // cluster.
                 if (processIds.contains(processId)

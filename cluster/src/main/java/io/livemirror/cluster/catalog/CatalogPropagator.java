@@ -8,11 +8,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,15 +33,14 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
     private final CatalogService catalogs;
     private final CatalogExchange exchange;
     private final VoterHistory voters;
-    // One thread can block on the object store, which must not delay a peer's catalog.
-    private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
-            2, Thread.ofPlatform().name("catalog-", 1).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final CatalogEnvironment environment;
+    private final ScheduledExecutorService executor;
     /** No node applies a right that this version lacks. */
     private final AtomicLong enforcedVersion = new AtomicLong();
 
     private volatile boolean isReading;
-    private volatile long readStartNanos = System.nanoTime();
-    private volatile long storeConfirmedNanos = readStartNanos - RIGHTS_LEASE.toNanos();
+    private volatile long readStartNanos;
+    private volatile long storeConfirmedNanos;
     private volatile @Nullable LivemirrorException readFailure;
     private volatile long revocationVersion;
     private volatile UnaryOperator<Set<Integer>> storeReaderProbe = _ -> Set.of();
@@ -57,6 +53,11 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
 
     private CatalogPropagator(CatalogService catalogs, Transport transport) {
         this.catalogs = catalogs;
+        environment = catalogs.getEnvironment();
+        // One thread can block on the object store, which must not delay a peer's catalog.
+        executor = environment.createExecutor("catalog", 2);
+        readStartNanos = environment.getMonotonicNanos();
+        storeConfirmedNanos = readStartNanos - RIGHTS_LEASE.toNanos();
         exchange = new CatalogExchange(catalogs, transport, executor, this);
         previousCatalog = catalogs.getCatalog();
         voters = new VoterHistory(exchange, previousCatalog);
@@ -81,18 +82,18 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
 
     @Override
     public Catalog confirmCatalog() {
-        requireConfirmation(System.nanoTime());
+        requireConfirmation(environment.getMonotonicNanos());
         return getCatalog();
     }
 
     /** Returns once this node knows every revocation that has completed. The calling statement can be cancelled. */
     public void confirmRights() {
-        requireConfirmation(System.nanoTime() - RIGHTS_LEASE.toNanos());
+        requireConfirmation(environment.getMonotonicNanos() - RIGHTS_LEASE.toNanos());
     }
 
     /** Like {@link #confirmRights}, but returns false after {@code timeout}. */
     public boolean tryConfirmRights(Duration timeout) {
-        return waitForConfirmation(System.nanoTime() - RIGHTS_LEASE.toNanos(), timeout);
+        return waitForConfirmation(environment.getMonotonicNanos() - RIGHTS_LEASE.toNanos(), timeout);
     }
 
     /**
@@ -100,12 +101,12 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
      * older copy of the object store could give their ids and versions to others.
      */
     public boolean waitForReplicatedTables(Catalog catalog, Duration timeout) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long deadlineNanos = environment.getMonotonicNanos() + timeout.toNanos();
         while (!checkReplication(catalog)) {
-            if (System.nanoTime() - deadlineNanos > 0) {
+            if (environment.getMonotonicNanos() - deadlineNanos > 0) {
                 return false;
             }
-            LockSupport.parkNanos(MAX_CHECK_INTERVAL_NANOS);
+            environment.parkNanos(MAX_CHECK_INTERVAL_NANOS);
         }
         return true;
     }
@@ -144,11 +145,11 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         if (version <= Math.max(baseVersion, enforcedVersion.get())) {
             return;
         }
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long deadlineNanos = environment.getMonotonicNanos() + timeout.toNanos();
         Set<Integer> readerIds = new HashSet<>();
         Set<Integer> nodeIds = voters.listOutdatedMajorityIds(version, readerIds);
         while (!nodeIds.isEmpty()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
+            if (environment.getMonotonicNanos() - deadlineNanos > 0) {
                 throw new LivemirrorException(
                         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
                         ("the change is stored, but it is unknown whether it applies on nodes %s. If they are running, they keep"
@@ -156,7 +157,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
                                 .formatted(nodeIds));
             }
             exchange.requestVersions();
-            LockSupport.parkNanos(MAX_CHECK_INTERVAL_NANOS);
+            environment.parkNanos(MAX_CHECK_INTERVAL_NANOS);
             nodeIds = voters.listOutdatedMajorityIds(version, readerIds);
             if (!nodeIds.isEmpty()) {
                 readerIds.addAll(storeReaderProbe.apply(nodeIds));
@@ -174,7 +175,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
 
     /** Like {@link #confirmCatalog}, but returns the known version after {@code timeout}. */
     public Catalog tryConfirmCatalog(Duration timeout) {
-        waitForConfirmation(System.nanoTime(), timeout);
+        waitForConfirmation(environment.getMonotonicNanos(), timeout);
         return getCatalog();
     }
 
@@ -226,10 +227,10 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
     }
 
     private boolean waitForConfirmation(long sinceNanos, Duration timeout) {
-        long startNanos = System.nanoTime();
+        long startNanos = environment.getMonotonicNanos();
         while (storeConfirmedNanos - sinceNanos < 0
                 && !(isStoreUnavailable() && exchange.isConfirmedByMajority(sinceNanos))) {
-            long elapsedNanos = System.nanoTime() - startNanos;
+            long elapsedNanos = environment.getMonotonicNanos() - startNanos;
             if (elapsedNanos > timeout.toNanos()) {
                 return false;
             }
@@ -240,7 +241,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
             if (isStoreUnavailable()) {
                 exchange.requestVersions();
             }
-            LockSupport.parkNanos(Math.min(elapsedNanos / 4, MAX_CHECK_INTERVAL_NANOS));
+            environment.parkNanos(Math.min(elapsedNanos / 4, MAX_CHECK_INTERVAL_NANOS));
             ThreadBudget.checkCancellation();
         }
         return true;
@@ -255,7 +256,8 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
 
     @Override
     public boolean isStoreUnavailable() {
-        return readFailure != null || (isReading && System.nanoTime() - readStartNanos > STORE_TIMEOUT.toNanos());
+        return readFailure != null
+                || (isReading && environment.getMonotonicNanos() - readStartNanos > STORE_TIMEOUT.toNanos());
     }
 
     private void requestConfirmation() {
@@ -270,7 +272,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
 
     private synchronized void startRead() {
         if (!isReading) {
-            readStartNanos = System.nanoTime();
+            readStartNanos = environment.getMonotonicNanos();
             isReading = true;
             executor.execute(this::readStore);
         }

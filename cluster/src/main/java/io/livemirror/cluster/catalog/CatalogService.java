@@ -5,7 +5,6 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +24,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogService {
     private final CatalogStore store;
+    private final CatalogEnvironment environment;
     private final @Nullable Path localFile;
     private final ReentrantLock lock = new ReentrantLock();
     private final List<Consumer<Catalog>> listeners = new CopyOnWriteArrayList<>();
     private volatile LongConsumer announcer = _ -> {};
     private final Map<Integer, Long> peerProcessIds = new ConcurrentHashMap<>();
     private volatile Observation observation;
+    /** This node's version when it last learned of a process's start, including its own. */
+    private volatile long restartVersion;
 
     /**
      * A version that was in the object store after each of the processes {@code processIds} had started. It therefore
@@ -43,11 +45,17 @@ public final class CatalogService {
         this(objectStore, null);
     }
 
-    /** Loads the newest catalog from the object store or {@code localFile}, or creates the first if neither has one. */
     public CatalogService(ObjectStore objectStore, @Nullable Path localFile) throws IOException {
+        this(objectStore, localFile, CatalogEnvironment.SYSTEM);
+    }
+
+    /** Loads the newest catalog from the object store or {@code localFile}, or creates the first if neither has one. */
+    public CatalogService(ObjectStore objectStore, @Nullable Path localFile, CatalogEnvironment environment)
+            throws IOException {
+        this.environment = environment;
         store = new CatalogStore(objectStore);
         this.localFile = localFile;
-        Catalog known = localFile == null ? null : readLocalCopy(localFile);
+        Catalog known = localFile == null ? null : readLocalCopy(environment.getDisk(), localFile);
         if (known == null && store.findNewestVersion() == 0) {
             // Another node may have created the catalog since it was listed, and always does so before other objects.
             if (!objectStore.list("sources/").isEmpty() && store.findNewestVersion() == 0) {
@@ -59,8 +67,13 @@ public final class CatalogService {
         }
         Catalog catalog = store.readNewest(known, true);
         observation = new Observation(catalog, Set.of());
+        restartVersion = catalog.version();
         store.recordOwner(catalog.clusterId());
         writeLocalCopy(localFile, catalog);
+    }
+
+    public CatalogEnvironment getEnvironment() {
+        return environment;
     }
 
     /** Returns the newest version that this node knows. Never blocks. */
@@ -131,6 +144,9 @@ public final class CatalogService {
     /** Records that {@code processId} has started as {@code nodeId}, and returns whether it replaces another process. */
     boolean recordPeerProcess(int nodeId, long processId) {
         Long previousId = peerProcessIds.put(nodeId, processId);
+        if (previousId == null || previousId != processId) {
+            restartVersion = getCatalog().version();
+        }
         return previousId != null && previousId != processId;
     }
 
@@ -156,6 +172,7 @@ public final class CatalogService {
     }
 
     private Catalog storeEdit(Consumer<CatalogEditor> edit) {
+        Catalog edited;
         lock.lock();
         try {
             Set<Long> processIds = listPeerProcessIds();
@@ -164,26 +181,28 @@ public final class CatalogService {
                 Catalog base = refresh();
                 CatalogEditor editor = new CatalogEditor(base);
                 edit.accept(editor);
-                Catalog edited = editor.build();
-                if (edited.version() == base.version()) {
+                if (editor.getCatalog().equals(base)) {
                     return base;
                 }
-                if (commitVersion(edited, processIds)) {
-                    store.writeTombstones(edited.version());
-                    return edited;
+                edited = editor.build(base.identity().getLastBranchVersion() <= restartVersion);
+                if (commitVersion(base, edited, processIds)) {
+                    break;
                 }
             }
         } finally {
             lock.unlock();
         }
+        store.writeTombstones(edited.version());
+        return edited;
     }
 
     /** Stores and publishes {@code edited}. Returns false only if another edit is proved to have its version number. */
-    private boolean commitVersion(Catalog edited, Set<Long> processIds) {
+    private boolean commitVersion(Catalog base, Catalog edited, Set<Long> processIds) {
         try {
             IOException putFailure = null;
             try {
                 if (store.create(edited)) {
+                    store.checkPredecessor(base, edited);
                     publish(new Observation(edited, processIds));
                     return true;
                 }
@@ -215,20 +234,24 @@ public final class CatalogService {
         }
     }
 
-    /** Returns null if {@code file} is missing or damaged. */
     public static @Nullable Catalog readLocalCopy(Path file) throws IOException {
+        return readLocalCopy(Disk.LOCAL, file);
+    }
+
+    /** Returns null if {@code file} is missing or damaged. */
+    public static @Nullable Catalog readLocalCopy(Disk disk, Path file) throws IOException {
         try {
-            return Files.exists(file) ? CatalogStore.decodeCatalog(Files.readAllBytes(file), file.toString()) : null;
+            return disk.exists(file) ? CatalogStore.decodeCatalog(disk.readFile(file), file.toString()) : null;
         } catch (LivemirrorException e) {
             LoggerFactory.getLogger(CatalogService.class).warn("Ignoring the local catalog: {}", e.getMessage());
             return null;
         }
     }
 
-    private static void writeLocalCopy(@Nullable Path file, Catalog catalog) {
+    private void writeLocalCopy(@Nullable Path file, Catalog catalog) {
         try {
             if (file != null) {
-                Disk.LOCAL.replaceFile(file, CatalogStore.encodeCatalog(catalog));
+                environment.getDisk().replaceFile(file, CatalogStore.encodeCatalog(catalog));
             }
         } catch (IOException e) {
             throw new LivemirrorException(SqlState.IO_ERROR, "cannot write %s: %s".formatted(file, e), e);

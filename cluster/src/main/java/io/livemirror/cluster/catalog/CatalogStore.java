@@ -94,19 +94,52 @@ public final class CatalogStore {
         return objectStore.putIfAbsent(formatKey(catalog.version()), MemorySegment.ofArray(encodeCatalog(catalog)));
     }
 
+    /**
+     * Deletes {@code created} and throws if the store lacks {@code base}, its predecessor, because a copy was put back before the put.
+     * An outage passes, so that it does not fail a commit.
+     */
+    void checkPredecessor(Catalog base, Catalog created) {
+        try {
+            if (containsCatalog(base) || findCatalog(base.version()) == null) {
+                return;
+            }
+        } catch (NoSuchFileException _) {
+            // The store ends before base.
+        } catch (IOException _) {
+            return;
+        }
+        String key = formatKey(created.version());
+        try {
+            objectStore.delete(key);
+        } catch (IOException e) {
+            LOGGER.error("Delete object {}, which belongs to a discarded history: {}", key, e.toString());
+        }
+        throw new LivemirrorException(
+                SqlState.CONFIG_FILE_ERROR,
+                "object_store was put back and lacks catalog version %d, so nothing was changed"
+                        .formatted(base.version()));
+    }
+
     /** Marks the store as that of {@code clusterId}, which stays recognizable if every catalog object is lost. */
     void recordOwner(String clusterId) throws IOException {
         objectStore.putIfAbsent(OWNER_PREFIX + clusterId, TOMBSTONE);
         objectStore.requireMarker(OWNER_PREFIX + clusterId);
     }
 
-    /** Returns 0 if there is no catalog. */
+    /** Returns 0 if there is no catalog. It ignores a version that {@link #checkPredecessor} will delete. */
     public long findNewestVersion() throws IOException {
-        return objectStore.list(KEY_PREFIX).stream()
+        long[] versions = objectStore.list(KEY_PREFIX).stream()
                 .filter(KEY_PATTERN.asMatchPredicate())
                 .mapToLong(key -> Long.parseLong(key.substring(KEY_PREFIX.length())))
-                .max()
-                .orElse(0);
+                .toArray();
+        int index = versions.length - 1;
+        if (index > 0 && versions[index - 1] + 1 < versions[index]) {
+            Catalog previous = findCatalog(versions[index - 1]);
+            if (previous != null && previous.version() == versions[index - 1] && !hasVersion(previous.version() + 1)) {
+                return previous.version();
+            }
+        }
+        return index < 0 ? 0 : versions[index];
     }
 
     /** Returns null if the newest version is missing or unreadable. It repairs nothing. */
@@ -127,7 +160,11 @@ public final class CatalogStore {
         Catalog newest = null;
         for (long next = version + 1; ; next++) {
             try {
-                newest = findCatalog(next);
+                Catalog stored = findCatalog(next);
+                if (stored != null && newest != null && !hasSameHistory(newest, stored)) {
+                    return newest;
+                }
+                newest = stored;
             } catch (NoSuchFileException e) {
                 return newest;
             }
@@ -161,7 +198,7 @@ public final class CatalogStore {
 
     private boolean hasVersion(long version) throws IOException {
         try {
-            var _ = objectStore.get(formatKey(version));
+            var _ = objectStore.getRange(formatKey(version), 0, 1);
             return true;
         } catch (NoSuchFileException _) {
             return false;
@@ -201,7 +238,7 @@ public final class CatalogStore {
             if (stored != null && known != null) {
                 checkSameHistory(known, stored);
             }
-            if (stored != null && (known == null || version >= known.version())) {
+            if (stored != null && (known == null || version >= known.version() || stored.version() > known.version())) {
                 return stored;
             }
             long neededVersion = stored == null && isTombstone(version) ? version + 1 : version;
@@ -220,13 +257,20 @@ public final class CatalogStore {
             }
             if (known.version() == version) {
                 objectStore.put(formatKey(version), MemorySegment.ofArray(encodeCatalog(known)));
-            } else if (!create(known)) {
+            } else if ((stored != null && !reserveSuccessor(stored, known)) || !create(known)) {
                 continue;
             }
             LOGGER.warn("Repaired object {}, which was missing or damaged", formatKey(known.version()));
             writeTombstones(known.version());
             return known;
         }
+    }
+
+    /** Stores {@code known} under the number after {@code stored}, so that no concurrent edit of that can commit. */
+    private boolean reserveSuccessor(Catalog stored, Catalog known) throws IOException {
+        return stored.version() + 1 >= known.version()
+                || objectStore.putIfAbsent(
+                        formatKey(stored.version() + 1), MemorySegment.ofArray(encodeCatalog(known)));
     }
 
     /** Overwrites the versions before {@code newestVersion}, oldest first, so that a later call finishes a failed one. */
@@ -238,6 +282,13 @@ public final class CatalogStore {
             }
             for (; version > 0 && version < newestVersion; version++) {
                 writeTombstone(version);
+                if (!hasVersion(newestVersion)) {
+                    // A copy was put back. In it, a last tombstone would prove a version that nobody can repair.
+                    if (!hasVersion(version + 1)) {
+                        objectStore.delete(formatKey(version));
+                    }
+                    return;
+                }
             }
         } catch (IOException e) {
             LOGGER.warn("Cannot erase the catalog versions before {}: {}", newestVersion, e.toString());
@@ -259,7 +310,9 @@ public final class CatalogStore {
                 : older.identity().incarnationId().equals(newer.identity().incarnationId());
         return ancestorId != null
                 ? ancestorId.equals(older.identity().findVersionId(0))
-                : isSameCluster && older.nextId() <= newer.nextId();
+                : isSameCluster
+                        && older.nextId() <= newer.nextId()
+                        && newer.identity().containsBranch(older.identity(), older.version());
     }
 
     /** Throws {@link SqlState#CONFIG_FILE_ERROR} unless one of the two catalogs was derived from the other. */

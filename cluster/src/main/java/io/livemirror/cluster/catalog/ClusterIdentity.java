@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param restorePending whether the sources of a restored backup have yet to be placed and started
  * @param senderFenceId changes when this incarnation may have lost catalog versions that a sender knows. It is null below
  *     feature level 3.
+ * @param branchIds by version, the id of the first version after each of the latest starts of a process. A put-back is followed by
+ *     starts, so histories diverge at one of these, however many versions ago. It is null below feature level 3.
  */
 public record ClusterIdentity(
         String incarnationId,
@@ -30,7 +34,8 @@ public record ClusterIdentity(
         SortedMap<Integer, NodeDisk> disks,
         String versionIds,
         boolean restorePending,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String senderFenceId) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String senderFenceId,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable NavigableMap<Long, String> branchIds) {
     /** A data directory. It has lost what its node had logged for the sources below {@code firstSourceId}. */
     public record NodeDisk(String id, int firstSourceId) {
         /** The id of a disk that the operator has declared lost. */
@@ -39,6 +44,7 @@ public record ClusterIdentity(
 
     private static final int VERSION_ID_LENGTH = 8;
     private static final int MAX_VERSION_ID_COUNT = 256;
+    private static final int MAX_BRANCH_COUNT = 512;
 
     public ClusterIdentity {
         storeLocations = List.copyOf(storeLocations);
@@ -46,26 +52,28 @@ public record ClusterIdentity(
     }
 
     public static ClusterIdentity createInitial(String incarnationId) {
-        return new ClusterIdentity(incarnationId, List.of(), new TreeMap<>(), "", false, null);
+        return new ClusterIdentity(incarnationId, List.of(), new TreeMap<>(), "", false, null, null);
     }
 
     /** Returns the identity of a cluster that starts on a copy of this one's object store. */
     public ClusterIdentity withNewIncarnation() {
         return new ClusterIdentity(
-                UUID.randomUUID().toString(), List.of(), disks, versionIds, restorePending, senderFenceId);
+                UUID.randomUUID().toString(), List.of(), disks, versionIds, restorePending, senderFenceId, branchIds);
     }
 
     public ClusterIdentity withStoreLocation(String location) {
         List<String> locations = Stream.concat(storeLocations.stream(), Stream.of(location))
                 .distinct()
                 .toList();
-        return new ClusterIdentity(incarnationId, locations, disks, versionIds, restorePending, senderFenceId);
+        return new ClusterIdentity(
+                incarnationId, locations, disks, versionIds, restorePending, senderFenceId, branchIds);
     }
 
     public ClusterIdentity withDisk(int nodeId, NodeDisk disk) {
         SortedMap<Integer, NodeDisk> newDisks = new TreeMap<>(disks);
         newDisks.put(nodeId, disk);
-        return new ClusterIdentity(incarnationId, storeLocations, newDisks, versionIds, restorePending, senderFenceId);
+        return new ClusterIdentity(
+                incarnationId, storeLocations, newDisks, versionIds, restorePending, senderFenceId, branchIds);
     }
 
     /** Fences the disk of {@code nodeId}. A process that still runs on it stops when it finds that it is no longer registered. */
@@ -79,11 +87,13 @@ public record ClusterIdentity(
     }
 
     public ClusterIdentity withRestorePending(boolean isPending) {
-        return new ClusterIdentity(incarnationId, storeLocations, disks, versionIds, isPending, senderFenceId);
+        return new ClusterIdentity(
+                incarnationId, storeLocations, disks, versionIds, isPending, senderFenceId, branchIds);
     }
 
     public ClusterIdentity withSenderFenceId(String fenceId) {
-        return new ClusterIdentity(incarnationId, storeLocations, disks, versionIds, restorePending, fenceId);
+        return new ClusterIdentity(
+                incarnationId, storeLocations, disks, versionIds, restorePending, fenceId, branchIds);
     }
 
     /** Returns the id by which a sender recognizes the history that has defined its table ids. */
@@ -121,7 +131,33 @@ public record ClusterIdentity(
                 disks,
                 ids.substring(0, Math.min(ids.length(), MAX_VERSION_ID_COUNT * VERSION_ID_LENGTH)),
                 restorePending,
-                senderFenceId);
+                senderFenceId,
+                branchIds);
+    }
+
+    /** Records that this catalog, whose number is {@code version}, is the first after a start. */
+    ClusterIdentity withBranch(long version) {
+        NavigableMap<Long, String> ids = new TreeMap<>(getBranchIds());
+        ids.put(version, Objects.requireNonNull(findVersionId(0)));
+        if (ids.size() > MAX_BRANCH_COUNT) {
+            ids.pollFirstEntry();
+        }
+        return new ClusterIdentity(
+                incarnationId, storeLocations, disks, versionIds, restorePending, senderFenceId, ids);
+    }
+
+    long getLastBranchVersion() {
+        return getBranchIds().isEmpty() ? 0 : getBranchIds().lastKey();
+    }
+
+    /** Returns whether this history has {@code olderVersion} on the branch of {@code older}. A forgotten branch gives false. */
+    boolean containsBranch(ClusterIdentity older, long olderVersion) {
+        return Objects.equals(
+                getBranchIds().floorEntry(olderVersion), older.getBranchIds().lastEntry());
+    }
+
+    private NavigableMap<Long, String> getBranchIds() {
+        return branchIds == null ? Collections.emptyNavigableMap() : branchIds;
     }
 
     /** Returns the id of the catalog {@code versionCount} versions before this one, or null if it is not recorded. */

@@ -2,6 +2,7 @@ package io.livemirror.cluster.identity;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.CatalogEnvironment;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.ClusterIdentity;
@@ -16,14 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +45,7 @@ public final class NodeRegistration implements AutoCloseable {
     private final StoreProbe probe;
     private final NodeIdentity identity;
     private final int nodeId;
-    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("registration").daemon().factory());
+    private final ScheduledExecutorService executor;
     private final String incarnationId;
     private final String storeName;
     private final String rollbackId;
@@ -73,7 +72,8 @@ public final class NodeRegistration implements AutoCloseable {
         storeName = identity.storeLocation().readName();
         this.catalogs = catalogs;
         this.identity = identity;
-        probe = new StoreProbe(objectStore);
+        probe = new StoreProbe(objectStore, catalogs.getEnvironment());
+        executor = catalogs.getEnvironment().createExecutor("registration", 1);
         nodeId = identity.node().id();
         takeover = new NodeTakeover(catalogs, probe, identity, probeTimeout);
         processRecords = new ProcessRecords(objectStore, nodeId);
@@ -85,16 +85,22 @@ public final class NodeRegistration implements AutoCloseable {
         incarnationId = catalogs.getCatalog().identity().incarnationId();
     }
 
+    public static CatalogService openCatalog(
+            ObjectStore objectStore, Path localFile, int nodeId, StoreLocation location) throws IOException {
+        return openCatalog(objectStore, localFile, nodeId, location, CatalogEnvironment.SYSTEM);
+    }
+
     /**
      * Loads the catalog, once {@link StoreAdoption} has no reason to wait. If only another node can repair it, asks the
      * running nodes to, and waits for that.
      */
     public static CatalogService openCatalog(
-            ObjectStore objectStore, Path localFile, int nodeId, StoreLocation location) throws IOException {
-        Catalog known = CatalogService.readLocalCopy(localFile);
+            ObjectStore objectStore, Path localFile, int nodeId, StoreLocation location, CatalogEnvironment environment)
+            throws IOException {
+        StoreProbe probe = new StoreProbe(objectStore, environment);
+        Catalog known = CatalogService.readLocalCopy(environment.getDisk(), localFile);
         Catalog stored = new CatalogStore(objectStore).findNewestCatalog();
         if (known != null && stored != null) {
-            StoreProbe probe = new StoreProbe(objectStore);
             StoreAdoption.checkIncarnation(known, stored, nodeId, probe, location);
             if (stored.version() < known.version()) {
                 CatalogStore.checkSameHistory(known, stored);
@@ -103,14 +109,14 @@ public final class NodeRegistration implements AutoCloseable {
         }
         for (long remainingCount = PROBE_TIMEOUT.dividedBy(StoreProbe.POLL_INTERVAL); ; remainingCount--) {
             try {
-                return new CatalogService(objectStore, localFile);
+                return new CatalogService(objectStore, localFile, environment);
             } catch (LivemirrorException e) {
                 if (!e.isCorruption() || remainingCount == 0) {
                     throw e;
                 }
             }
-            new StoreProbe(objectStore).writeRequest();
-            LockSupport.parkNanos(StoreProbe.POLL_INTERVAL.toNanos());
+            probe.writeRequest();
+            environment.parkNanos(StoreProbe.POLL_INTERVAL.toNanos());
         }
     }
 
@@ -129,16 +135,18 @@ public final class NodeRegistration implements AutoCloseable {
 
     /** Polls {@code readiness} until this node has caught up, from when it counts as a copy in another node's takeover. */
     public void watchReadiness(BooleanSupplier readiness) {
-        Thread.startVirtualThread(() -> {
+        ScheduledExecutorService watcher = catalogs.getEnvironment().createExecutor("readiness", 1);
+        watcher.execute(() -> {
             while (!hasCompleteLogs && !executor.isShutdown()) {
                 try {
                     hasCompleteLogs = readiness.getAsBoolean();
                 } catch (RuntimeException e) {
                     LOGGER.debug("Cannot check the readiness: {}", e.toString());
                 }
-                LockSupport.parkNanos(StoreProbe.POLL_INTERVAL.toNanos());
+                catalogs.getEnvironment().parkNanos(StoreProbe.POLL_INTERVAL.toNanos());
             }
         });
+        watcher.shutdown();
     }
 
     /** Returns those of {@code nodeIds} that answer two probes, and so have read the stored catalog between them. */
@@ -347,23 +355,23 @@ public final class NodeRegistration implements AutoCloseable {
             Catalog listed = catalogs.refresh();
             Set<Integer> absentNodeIds = listAbsentNodeIds(listed, arrival, false);
             Set<Integer> unknownNodeIds = listAbsentNodeIds(listed, arrival, true);
-            List<Integer> listeningNodeIds = listListeningNodeIds(absentNodeIds, original);
+            List<Integer> runningNodeIds = listPossiblyRunningNodeIds(absentNodeIds, original);
             // Read after the arrivals, so that it is as new as the catalog of each node that has arrived.
             Catalog catalog = catalogs.refresh();
             if (!catalog.identity().incarnationId().equals(original.identity().incarnationId())
                     || (!arrival.rollbackId().isEmpty() && !arrival.rollbackId().equals(probe.readRollbackId()))) {
                 return false;
             }
-            if (listeningNodeIds.isEmpty()
+            if (runningNodeIds.isEmpty()
                     && catalog.nodes().equals(listed.nodes())
                     && !Majorities.formsMajorityWithAny(unknownNodeIds, absentNodeIds, catalog)) {
                 return true;
             }
             boolean isWarningDue = roundCount % POLLS_PER_CATALOG_CHECK == 0;
-            if (isWarningDue && !listeningNodeIds.isEmpty()) {
+            if (isWarningDue && !runningNodeIds.isEmpty()) {
                 LOGGER.warn(
-                        "object_store has a new name, and the running nodes {} do not answer through it. If it is their store, this node starts once one of them reaches it. If it is a copy, stop them",
-                        listeningNodeIds);
+                        "object_store has a new name, and nodes {} may be running but do not answer through it. If it is their store, this node starts once one of them reaches it. Otherwise restart them on it; one that has lost its disk starts with an empty data_directory",
+                        runningNodeIds);
             } else if (isWarningDue) {
                 LOGGER.warn(
                         "object_store is a copy, and nodes {} may have a newer catalog. Start them; one that has lost its disk starts with an empty data_directory",
@@ -377,16 +385,32 @@ public final class NodeRegistration implements AutoCloseable {
 
     /**
      * A running node that has lost the store answers no probe, and would stop at a new incarnation. That cannot be intended
-     * if this node has its registered address, which a copy that runs beside its original has not.
+     * if this node has its registered address, which a copy that runs beside its original has not. Unless the store is known to be
+     * a copy, only a record shows that a node has ended.
      */
-    private List<Integer> listListeningNodeIds(Set<Integer> nodeIds, Catalog catalog) {
+    private List<Integer> listPossiblyRunningNodeIds(Set<Integer> nodeIds, Catalog catalog) throws IOException {
         NodeDefinition registered = catalog.nodes().get(nodeId);
-        return registered == null || !hasAddress(registered)
-                ? List.of()
-                : catalog.nodes().values().stream()
-                        .filter(peer -> nodeIds.contains(peer.id()) && PeerPorts.acceptsConnection(peer))
-                        .map(NodeDefinition::id)
-                        .toList();
+        if (registered == null || !hasAddress(registered)) {
+            return List.of();
+        }
+        boolean mayBeOriginal = probe.readRollbackId().isEmpty()
+                && catalog.identity().storeLocations().stream()
+                        .anyMatch(name -> StoreLocation.differsOnlyInEndpoint(name, storeName));
+        List<Integer> runningNodeIds = new ArrayList<>();
+        for (NodeDefinition peer : catalog.nodes().values()) {
+            if (nodeIds.contains(peer.id())
+                    && ((mayBeOriginal && !hasEnded(peer.id(), catalog))
+                            || catalogs.getEnvironment().acceptsConnection(peer))) {
+                runningNodeIds.add(peer.id());
+            }
+        }
+        return runningNodeIds;
+    }
+
+    private boolean hasEnded(int peerId, Catalog catalog) throws IOException {
+        NodeDisk disk = catalog.identity().disks().get(peerId);
+        return catalog.identity().hasLostDisk(peerId)
+                || (disk != null && new ProcessRecords(probe.objectStore(), peerId).hasProcessEnded(disk.id()));
     }
 
     private boolean hasAddress(NodeDefinition registered) {

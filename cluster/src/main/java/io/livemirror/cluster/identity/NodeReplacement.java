@@ -28,7 +28,8 @@ public record NodeReplacement(CatalogService catalogs, ObjectStore objectStore, 
             throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "node %d does not exist".formatted(nodeId));
         }
         if (!catalog.identity().hasLostDisk(nodeId)) {
-            if (new StoreProbe(objectStore).isAnyNodeRunning(List.of(nodeId), probeTimeout)) {
+            if (new StoreProbe(objectStore, catalogs.getEnvironment())
+                    .isAnyNodeRunning(List.of(nodeId), probeTimeout)) {
                 throw createRunningException(nodeId);
             }
             catalogs.update(editor -> {

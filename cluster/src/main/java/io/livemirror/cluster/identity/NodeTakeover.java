@@ -10,7 +10,9 @@ import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,8 @@ final class NodeTakeover {
     private @Nullable String holderResponse;
     /** The registered disk for which {@link #findWaitReason} has last found the id free. */
     private @Nullable NodeDisk replaceableDisk;
+    /** By node id, the disks whose answers showed that the holder has no only copy. */
+    private final Map<Integer, NodeDisk> answeringDisks = new TreeMap<>();
 
     NodeTakeover(CatalogService catalogs, StoreProbe probe, NodeIdentity identity, Duration probeTimeout) {
         this.catalogs = catalogs;
@@ -49,6 +53,7 @@ final class NodeTakeover {
     String findWaitReason() throws IOException {
         Catalog catalog = holderResponse == null ? catalogs.getCatalog() : refreshCatalog();
         NodeDefinition holder = findHolder(catalog);
+        answeringDisks.clear();
         if (holder != null) {
             String response = probe.readResponse(nodeId);
             if (response.equals(holderResponse) && needsOperator(catalog, WAIT_PROBE_TIMEOUT)) {
@@ -59,17 +64,26 @@ final class NodeTakeover {
             if (needsOperator(catalog, probeTimeout)) {
                 return formatWaitReason(holder);
             }
+            if (!probe.readResponse(nodeId).equals(response)) {
+                throw createIdInUseException(holder, "");
+            }
         }
         replaceableDisk = catalog.identity().disks().get(nodeId);
         return null;
     }
 
-    /** Throws if another process has taken the id in {@code catalog} since it was found free. */
+    /** Throws if another process has taken the id, or that of an answering node, in {@code catalog} since it was found free. */
     void checkIdIsStillFree(Catalog catalog) {
         NodeDefinition holder = findHolder(catalog);
         NodeDisk disk = catalog.identity().disks().get(nodeId);
         if (holder != null && disk != null && !disk.equals(replaceableDisk)) {
             throw createIdInUseException(holder, "");
+        }
+        if (holder != null && !catalog.identity().disks().entrySet().containsAll(answeringDisks.entrySet())) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "a disk of nodes %s was replaced while this node took over node_id=%d; start it again"
+                            .formatted(answeringDisks.keySet(), nodeId));
         }
     }
 
@@ -97,7 +111,7 @@ final class NodeTakeover {
         if (probe.isAnyNodeRunning(List.of(nodeId), isSameAddress ? SAME_ADDRESS_PROBE_TIMEOUT : probeTimeout)) {
             throw createIdInUseException(holder, "");
         }
-        if (PeerPorts.acceptsConnection(holder)) {
+        if (catalogs.getEnvironment().acceptsConnection(holder)) {
             throw createIdInUseException(holder, ", although it may be paused; stop it to replace it");
         }
     }
@@ -117,6 +131,8 @@ final class NodeTakeover {
                             .values()
                             .forEach(source ->
                                     unknownNodeIds.addAll(source.placement().logNodeIds()));
+                    answeringDisks.putAll(catalog.identity().disks());
+                    answeringDisks.keySet().retainAll(completeNodeIds);
                     unknownNodeIds.removeAll(completeNodeIds);
                     unknownNodeIds.add(nodeId);
                     return !Majorities.formsMajorityWithAny(unknownNodeIds, Set.of(nodeId), catalog);

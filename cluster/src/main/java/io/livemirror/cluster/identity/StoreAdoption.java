@@ -3,6 +3,7 @@ package io.livemirror.cluster.identity;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogComparison;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.CatalogEnvironment;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.Majorities;
@@ -30,6 +31,7 @@ public final class StoreAdoption {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
     private final ObjectStore objectStore;
+    private final CatalogEnvironment environment;
     private final StoreProbe probe;
     private final Path localFile;
     private final Path logDirectory;
@@ -39,12 +41,23 @@ public final class StoreAdoption {
 
     public StoreAdoption(
             ObjectStore objectStore, Path localFile, Path logDirectory, int nodeId, StoreLocation location) {
+        this(objectStore, localFile, logDirectory, nodeId, location, CatalogEnvironment.SYSTEM);
+    }
+
+    public StoreAdoption(
+            ObjectStore objectStore,
+            Path localFile,
+            Path logDirectory,
+            int nodeId,
+            StoreLocation location,
+            CatalogEnvironment environment) {
+        this.environment = environment;
         this.objectStore = objectStore;
         this.localFile = localFile;
         this.logDirectory = logDirectory;
         this.nodeId = nodeId;
         this.location = location;
-        probe = new StoreProbe(objectStore);
+        probe = new StoreProbe(objectStore, environment);
     }
 
     /** Returns null once the node may open its catalog. Throws if the data directory is another cluster's. */
@@ -141,7 +154,7 @@ public final class StoreAdoption {
     }
 
     private @Nullable CatalogComparison findConflict() throws IOException {
-        Catalog known = CatalogService.readLocalCopy(localFile);
+        Catalog known = CatalogService.readLocalCopy(environment.getDisk(), localFile);
         Catalog stored = new CatalogStore(objectStore).findNewestCatalog();
         if (known == null || stored == null) {
             return null;
@@ -201,7 +214,7 @@ public final class StoreAdoption {
         if (conflict.isForked()) {
             throw new LivemirrorException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeNodeChoice(conflict));
         }
-        Catalog restored = NodeRegistration.openCatalog(objectStore, localFile, nodeId, location)
+        Catalog restored = NodeRegistration.openCatalog(objectStore, localFile, nodeId, location, environment)
                 .getCatalog();
         return "object_store now has catalog version %d, and node %d starts.".formatted(restored.version(), nodeId);
     }
@@ -214,12 +227,13 @@ public final class StoreAdoption {
                     "no node runs on object_store, so nothing was changed; start the other nodes first");
         }
         Catalog adopted = new CatalogService(objectStore).update(editor -> fenceHistory(editor, conflict.known()));
+        Disk disk = environment.getDisk();
         // The catalog is replaced last, so that a node which crashes here waits again.
-        for (Path file : Disk.LOCAL.listFiles(logDirectory)) {
-            Disk.LOCAL.deleteRecursively(file);
+        for (Path file : disk.listFiles(logDirectory)) {
+            disk.deleteRecursively(file);
         }
-        Disk.LOCAL.syncDirectory(logDirectory);
-        Disk.LOCAL.replaceFile(localFile, CatalogStore.encodeCatalog(adopted));
+        disk.syncDirectory(logDirectory);
+        disk.replaceFile(localFile, CatalogStore.encodeCatalog(adopted));
         return ("Node %d has deleted its catalog and logs, and starts with catalog version %d. Repeat the DDL that you"
                         + " still need, run `livemirror admin recover`, and restart the senders.")
                 .formatted(nodeId, adopted.version());

@@ -5,6 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells an object store from its copies. The methods read the store, which must have a catalog. */
 public interface StoreLocation {
+    /** Precedes the endpoint in the name of an S3 store. */
+    String ENDPOINT_SEPARATOR = " at ";
+
+    /** Returns whether two names have the same bucket and prefix, and so can be those of one store. */
+    static boolean differsOnlyInEndpoint(String firstName, String secondName) {
+        return !firstName.equals(secondName)
+                && firstName.split(ENDPOINT_SEPARATOR, 2)[0].equals(secondName.split(ENDPOINT_SEPARATOR, 2)[0]);
+    }
+
     /** Returns a name that all nodes share, and that differs in a copy of the files. */
     String readName() throws IOException;
 

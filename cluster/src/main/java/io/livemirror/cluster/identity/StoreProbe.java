@@ -2,6 +2,7 @@ package io.livemirror.cluster.identity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.cluster.catalog.CatalogEnvironment;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * node writes a random value to {@code probes/request}. Each running node polls that, and answers a change by writing a
  * random value to {@code probes/NODE_ID}.
  */
-record StoreProbe(ObjectStore objectStore) {
+record StoreProbe(ObjectStore objectStore, CatalogEnvironment environment) {
     static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final String KEY_PREFIX = "probes/";
     private static final String REQUEST_KEY = KEY_PREFIX + "request";
@@ -44,6 +44,10 @@ record StoreProbe(ObjectStore objectStore) {
 
     /** The catalog on the disk of a node that has started on the store {@code storeName}, and has not run since. */
     record HeldCatalog(long version, String versionIds, String storeName) {}
+
+    StoreProbe(ObjectStore objectStore) {
+        this(objectStore, CatalogEnvironment.SYSTEM);
+    }
 
     void writeRequest() throws IOException {
         writeRandomValue(REQUEST_KEY, "");
@@ -66,7 +70,7 @@ record StoreProbe(ObjectStore objectStore) {
         List<String> earlierResponses = readResponses(nodeIds);
         writeRequest();
         for (long remainingCount = timeout.dividedBy(POLL_INTERVAL); remainingCount > 0; remainingCount--) {
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            environment.parkNanos(POLL_INTERVAL.toNanos());
             if (!readResponses(nodeIds).equals(earlierResponses)) {
                 return true;
             }
@@ -99,7 +103,7 @@ record StoreProbe(ObjectStore objectStore) {
         for (long remainingCount = timeout.dividedBy(POLL_INTERVAL);
                 remainingCount > 0 && !isSufficient.test(runningIds);
                 remainingCount--) {
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            environment.parkNanos(POLL_INTERVAL.toNanos());
             List<String> responses = readResponses(orderedIds);
             for (int index = 0; index < orderedIds.size(); index++) {
                 if (!responses.get(index).equals(earlierResponses.get(index))

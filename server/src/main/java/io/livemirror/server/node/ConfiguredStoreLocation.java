@@ -24,7 +24,7 @@ record ConfiguredStoreLocation(NodeConfig config) implements StoreLocation {
     public String readName() throws IOException {
         S3Settings s3 = config.s3();
         if (s3 != null) {
-            return s3.endpoint() == null ? s3.toString() : s3 + " at " + s3.endpoint();
+            return s3.endpoint() == null ? s3.toString() : s3 + ENDPOINT_SEPARATOR + s3.endpoint();
         }
         return "directory with inode "
                 + Files.getAttribute(getDirectory().resolve(CatalogStore.OWNER_PREFIX), "unix:ino");

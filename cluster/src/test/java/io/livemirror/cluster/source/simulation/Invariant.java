@@ -42,6 +42,14 @@ enum Invariant {
     LAG_IS_AN_UPPER_BOUND,
     /** A log that accepts nothing writes almost nothing. */
     FULL_LOG_IS_IDLE,
+    /** All processes that start on one store act on one history, and a disk changes its history only by an operator's command. */
+    CATALOG_HAS_ONE_HISTORY,
+    /** A DROP that a put-back has discarded never removes a source that has saved data since. */
+    DISCARDED_DROP_STAYS_DISCARDED,
+    /** Once a revocation has returned, no node confirms the earlier rights. */
+    REVOKED_RIGHT_IS_NOT_APPLIED,
+    /** Another endpoint of the same store does not stop a running node. */
+    RUNNING_CLUSTER_KEEPS_ITS_INCARNATION,
     /** Once faults stop, everything is saved and served where the placement says, and the logs are truncated. */
     CLUSTER_CONVERGES;
 

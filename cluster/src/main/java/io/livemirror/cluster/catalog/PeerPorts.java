@@ -1,6 +1,5 @@
-package io.livemirror.cluster.identity;
+package io.livemirror.cluster.catalog;
 
-import io.livemirror.cluster.catalog.NodeDefinition;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
