@@ -79,6 +79,26 @@ class ChangeLogRulesTest {
     }
 
     @Test
+    void keyBecomesCaseInsensitiveOnlyWithoutDuplicates() throws Exception {
+        cluster.execute("CREATE TABLE account (email text PRIMARY KEY)");
+        String change = "{'op':'insert','table':'account','row':{'email':'ann'}}";
+        ingest(formatTransaction(1, at(1), change, change.replace("ann", "Ann")))
+                .requireSuccess();
+        String statement = "ALTER TABLE account ALTER email TYPE citext";
+
+        assertThatThrownBy(() -> cluster.execute(statement))
+                .isInstanceOf(SQLException.class)
+                .hasMessageContaining("would have duplicates");
+
+        ingest(formatTransaction(2, at(2), "{'op':'delete','table':'account','key':{'email':'Ann'}}"))
+                .requireSuccess();
+        cluster.execute(statement);
+        assertThat(cluster.queryRows("SELECT email FROM account WHERE email = 'ANN'"))
+                .containsExactly("ann");
+        cluster.execute("DROP TABLE account");
+    }
+
+    @Test
     void redeliveryIsSkippedAndGapsAndResetsAreErrors() throws Exception {
         String log = formatTransaction(1, at(1), insert(1, "a"))
                 + formatTransaction(2, at(2), "{'op':'delete','table':'item','key':{'id':1}}");

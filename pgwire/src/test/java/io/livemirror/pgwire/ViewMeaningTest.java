@@ -199,6 +199,25 @@ class ViewMeaningTest extends ServerTestBase {
     }
 
     @Test
+    void storedViewFailsIfATimeConstantHasNoKnownValue() throws IOException {
+        client.queryRows("""
+                CREATE VIEW zoned AS SELECT timestamptz '2027-01-01 00:00' AS at;
+                CREATE VIEW created AS SELECT date 'today' AS at;
+                CREATE VIEW known AS SELECT timestamptz '2027-01-01 00:00+09' AS at, date '2027-01-02' AS day""");
+        raiseFeatureLevel();
+        server.getCatalogService().update(ViewBindings::bindStoredViews);
+
+        assertThat(client.queryError("TABLE zoned")).startsWith("55000").contains("CREATE OR REPLACE VIEW");
+        assertThat(client.queryError("TABLE created")).startsWith("55000");
+        assertThat(client.queryRows("SET TimeZone = 'UTC'; TABLE known"))
+                .containsExactly("2026-12-31 15:00:00+00|2027-01-02");
+        assertThat(client.queryRows("SELECT count(*) FROM information_schema.columns WHERE table_name = 'known'"))
+                .containsExactly("2");
+        client.queryRows("CREATE OR REPLACE VIEW zoned AS SELECT timestamptz '2027-01-01 00:00' AS at");
+        assertThat(client.queryRows("TABLE zoned")).containsExactly("2027-01-01 00:00:00+00");
+    }
+
+    @Test
     void regclassConstantKeepsItsRelation() throws IOException {
         raiseFeatureLevel();
         client.queryRows("""

@@ -66,6 +66,9 @@ final class WriteExecutor {
 
     String runDefinition(DefinitionStatement statement) {
         CatalogChange change = compileDefinition(statement);
+        if (statement instanceof DefinitionStatement.AlterTable) {
+            new RetypedKeyCheck(state).checkChange(change);
+        }
         state.transaction.addDefinition(change, state::sendNotice);
         if (statement instanceof DefinitionStatement.CreateIndex index && index.isUnique()) {
             try (TableWrite write = openWrite(resolveTable(index.table()), Set.of())) {

@@ -26,6 +26,7 @@ import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -242,15 +244,29 @@ public final class ViewExpansion {
                                 + PostgresNames.quoteIdentifier(relation.name())),
                         node.type());
             }
-            return binding.timeZoneId() != null
-                            && node instanceof Expression.Cast cast
+            return node instanceof Expression.Cast cast
                             && cast.operand() instanceof Literal literal
                             && literal.type().kind() == TypeKind.UNKNOWN
                             && cast.type().getScalarKind().getCategory() == 'D'
-                    ? ConstantFolder.fold(
-                            cast, new CreationContext(ZoneId.of(binding.timeZoneId()), binding.createdMicros()))
+                    ? foldTimeConstant(cast, binding)
                     : node;
         });
+    }
+
+    /** Without a recorded time zone, a constant is known only if every time zone and creation time give it the same value. */
+    private static Expression foldTimeConstant(Expression.Cast cast, ViewBinding binding) {
+        if (binding.timeZoneId() != null) {
+            return ConstantFolder.fold(
+                    cast, new CreationContext(ZoneId.of(binding.timeZoneId()), binding.createdMicros()));
+        }
+        Expression value = ConstantFolder.fold(cast, new CreationContext(ZoneOffset.UTC, 0));
+        if (!value.equals(
+                ConstantFolder.fold(cast, new CreationContext(ZoneOffset.ofHours(1), TimeUnit.DAYS.toMicros(1))))) {
+            throw createOutdatedError(
+                    "a constant of type %s depends on the time zone or the time of its creation, which releases before 0.4.0 did not record"
+                            .formatted(cast.type().formatName()));
+        }
+        return value;
     }
 
     /** Returns the current label of the enum constant {@code text}. */
