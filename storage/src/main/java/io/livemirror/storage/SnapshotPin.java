@@ -1,7 +1,9 @@
 package io.livemirror.storage;
 
 import io.livemirror.core.vector.Batch;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +49,19 @@ public interface SnapshotPin extends AutoCloseable {
         return null;
     }
 
-    /** Returns the bytes of replaced files and write buffers that this pin keeps. */
-    long getRetainedBytes();
+    /** Puts the size of each replaced file, write buffer and index run that this pin keeps. Pins that share one use the same key. */
+    default void collectRetainedParts(Map<Object, Long> bytesByPart) {}
+
+    default long getRetainedBytes() {
+        return sumRetainedBytes(List.of(this));
+    }
+
+    /** Returns the bytes that closing all of {@code pins} would free. */
+    static long sumRetainedBytes(List<SnapshotPin> pins) {
+        IdentityHashMap<Object, Long> bytesByPart = new IdentityHashMap<>();
+        pins.forEach(pin -> pin.collectRetainedParts(bytesByPart));
+        return bytesByPart.values().stream().mapToLong(Long::longValue).sum();
+    }
 
     /** Releases the snapshot. Open {@link RowGroupReader}s stay valid. Idempotent. */
     @Override

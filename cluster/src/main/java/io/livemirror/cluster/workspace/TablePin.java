@@ -61,10 +61,5 @@ record TablePin(OpenFiles openFiles, List<TableFile> files) implements SnapshotP
     }
 
     @Override
-    public long getRetainedBytes() {
-        return 0;
-    }
-
-    @Override
     public void close() {}
 }

@@ -169,9 +169,9 @@ final class NodeMetrics {
                 pins.stream().mapToLong(PinStatus::ageMicros).max().orElse(0) / MICROS_PER_SECOND);
         addGauge(
                 "pinned.bytes",
-                "Replaced files and buffers that pins retain",
+                "Replaced files, buffers and index runs that pins retain, each counted once",
                 Tags.empty(),
-                pins.stream().mapToLong(PinStatus::retainedBytes).sum());
+                host.getPins().sumRetainedBytes());
     }
 
     private void sampleSource(Catalog catalog, SourceStatus status) {

@@ -96,6 +96,11 @@ public final class JobRunner {
         }
     }
 
+    /** Runs {@code action}, also if the store closes. */
+    void runInBackground(Runnable action) {
+        background.execute(action);
+    }
+
     /** Returns whether more jobs wait than the background threads can run. */
     boolean hasBacklog() {
         return unfinishedJobs.size() > MAX_UNBATCHED_JOB_COUNT;

@@ -322,9 +322,7 @@ public final class MaintenanceScheduler {
             case HIGH, EXHAUSTED -> PINNED_BUFFER_RETENTION_NANOS / 50;
         };
         for (RetiredGroup retired : source.snapshots().getRetiredParts().listGroups()) {
-            // A buffer is empty if its table became unreadable during its first batch.
-            if (retired.group().isInMemory()
-                    && retired.group().getEndRowIndex() > 0
+            if (BufferSpillTask.canSpill(retired.group())
                     && !retired.group().isReserved()
                     && nowNanos - retired.retiredNanos() >= retentionNanos) {
                 bufferSpillSlot.submitTask(new BufferSpillTask(source, retired.group()));
@@ -354,5 +352,13 @@ public final class MaintenanceScheduler {
     public void close() {
         accountRetiredGroups(List.of());
         accountHistory(0);
+        List<RetiredGroup> buffers = source.snapshots().getRetiredParts().listGroups().stream()
+                .filter(retired -> BufferSpillTask.canSpill(retired.group()))
+                .toList();
+        if (source.snapshots().sumQueryPinnedBytes(buffers) > 0) {
+            context.jobs()
+                    .runInBackground(() -> BufferSpillTask.spillAfterClose(
+                            source, buffers.stream().map(RetiredGroup::group).toList()));
+        }
     }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -189,8 +190,8 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     }
 
     @Override
-    public long getRetainedBytes() {
-        return registry.getRetiredParts().sumRetainedBytes(getVersionNumber());
+    public void collectRetainedParts(Map<Object, Long> bytesByPart) {
+        registry.getRetiredParts().collectRetainedParts(getVersionNumber(), bytesByPart);
     }
 
     void checkOpen() {

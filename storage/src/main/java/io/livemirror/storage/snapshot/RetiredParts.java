@@ -1,8 +1,10 @@
 package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.index.IndexRun;
+import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
@@ -68,11 +70,26 @@ public final class RetiredParts {
         return true;
     }
 
-    long sumRetainedBytes(long versionNumber) {
-        return groups.stream()
-                .filter(retired -> retired.group.getFirstVersionNumber() <= versionNumber
-                        && versionNumber < retired.endVersionNumber)
-                .mapToLong(retired -> retired.group.getData().getByteSize())
-                .sum();
+    /** Gives {@code copy} to {@code group} unless that has been released, and returns whether it has. Thread-safe. */
+    public synchronized boolean tryReplaceData(RowGroup group, RowData copy) {
+        boolean isRetained = groups.stream().anyMatch(retired -> retired.group.equals(group));
+        if (isRetained) {
+            group.replaceData(copy);
+        }
+        return isRetained;
+    }
+
+    void collectRetainedParts(long versionNumber, Map<Object, Long> bytesByPart) {
+        for (RetiredGroup retired : groups) {
+            if (retired.group.getFirstVersionNumber() <= versionNumber && versionNumber < retired.endVersionNumber) {
+                RowData data = retired.group.getData();
+                bytesByPart.put(data, data.getByteSize());
+            }
+        }
+        for (RetiredRun retired : runs) {
+            if (retired.run.getFirstVersionNumber() <= versionNumber && versionNumber < retired.endVersionNumber) {
+                bytesByPart.put(retired.run, retired.run.getByteSize());
+            }
+        }
     }
 }

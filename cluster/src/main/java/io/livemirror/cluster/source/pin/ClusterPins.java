@@ -265,6 +265,21 @@ public final class ClusterPins implements MessageReceiver {
         return capturePins().stream().map(Supplier::get).toList();
     }
 
+    /** Returns the bytes that the leases keep on this node. A part that several of them keep counts once. */
+    public long sumRetainedBytes() {
+        List<SnapshotPin> pins = new ArrayList<>();
+        synchronized (this) {
+            for (ReplicaPins replica : replicas.values()) {
+                for (ReplicaPins.Hold hold : replica.holds.values()) {
+                    if (hold.pin != null) {
+                        pins.add(hold.pin.pin);
+                    }
+                }
+            }
+        }
+        return SnapshotPin.sumRetainedBytes(pins);
+    }
+
     private synchronized List<Supplier<PinStatus>> capturePins() {
         List<Supplier<PinStatus>> statuses = new ArrayList<>();
         for (int gatewayId : listRunningGatewayIds()) {

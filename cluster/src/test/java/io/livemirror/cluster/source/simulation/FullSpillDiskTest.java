@@ -1,7 +1,6 @@
 package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.cluster.source.host.SourceNode;
 import io.livemirror.core.io.DiskSpace;
@@ -10,9 +9,11 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A replica's memory is full, and its disk has room for the temporary file of an upload but not for a spill. */
 class FullSpillDiskTest {
@@ -53,30 +54,15 @@ class FullSpillDiskTest {
         }
     }
 
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, 32);
+    }
+
+    /** Random pins keep the write buffers of the follower's closed store. */
     @ParameterizedTest
-    @CsvSource({"1", "2", "3"})
+    @MethodSource("listSeeds")
     void followerThatRestartsWithUploadedFilesCatchesUp(long seed) throws IOException {
-        checkRestartWithUploadedFiles(seed, false);
-    }
-
-    /**
-     * An expected failure: without room to spill them, a pin keeps a closed store's write buffers in memory, and the follower
-     * does not serve until it ends. Once that is fixed, every seed must pass.
-     */
-    @Test
-    void randomPinsStillPreventThatCatchUp() {
-        assertThatThrownBy(() -> {
-                    for (long seed = 1; seed <= 32; seed++) {
-                        checkRestartWithUploadedFiles(seed, true);
-                    }
-                })
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("the watermark after 7 s");
-    }
-
-    private static void checkRestartWithUploadedFiles(long seed, boolean holdsRandomPins) throws IOException {
         try (SimulatedCluster cluster = new SimulatedCluster(seed, 3)) {
-            cluster.holdsRandomPins = holdsRandomPins;
             SimulatedSender sender = cluster.addSender();
             cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
             cluster.waitUntil("the cluster settles", cluster::isSettled);
