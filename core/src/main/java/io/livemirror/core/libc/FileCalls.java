@@ -25,6 +25,7 @@ public final class FileCalls {
     private static final int FALLOC_FL_PUNCH_HOLE = 2;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int POSIX_FADV_DONTNEED = 4;
     private static final MethodHandle OPEN =
             Libc.getFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle CLOSE = Libc.getFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
@@ -73,6 +74,15 @@ public final class FileCalls {
     /** Starts reading a range into the page cache. */
     public static void requestRange(int descriptor, long position, long byteCount) {
         adviseRange(descriptor, position, byteCount, POSIX_FADV_WILLNEED);
+    }
+
+    /** Drops a file's clean pages from the page cache, and starts writing the dirty ones. */
+    public static void evictFile(Path path) {
+        int descriptor = openFile(path, O_RDONLY);
+        if (descriptor >= 0) {
+            adviseRange(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+            closeFile(descriptor);
+        }
     }
 
     /** Returns whether a range is known to be in the page cache, or on its way there. */

@@ -5,6 +5,7 @@ import io.livemirror.workload.driver.ChangeDriver;
 import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.LoadRun;
 import io.livemirror.workload.driver.ManagedCluster;
+import io.livemirror.workload.driver.PreloadMeter;
 import io.livemirror.workload.driver.ProgressMeter;
 import io.livemirror.workload.history.History;
 import io.livemirror.workload.history.HistoryChecker;
@@ -12,6 +13,7 @@ import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import io.livemirror.workload.model.WorkloadKind;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.SQLException;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the benchmark against a started cluster and fills its report. */
 public final class Benchmark {
+    private static final int SERVING_REPLICA_COUNT = 2;
     private static final long PROGRESS_INTERVAL_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
 
     private final BenchmarkSettings settings;
@@ -49,7 +52,14 @@ public final class Benchmark {
 
     public Report runBenchmark() throws IOException, SQLException, InterruptedException {
         report.putFigure("scenario", settings.scenario().toString());
-        History history = recordHistory();
+        boolean isLarge = settings.workload().kind() == WorkloadKind.LARGE;
+        if (isLarge) {
+            reportScale();
+        }
+        History history;
+        try (var _ = isLarge && cluster != null ? new PageCacheEvictor(cluster) : null) {
+            history = recordHistory();
+        }
         if (settings.historyFile() != null) {
             history.writeFile(settings.historyFile());
         }
@@ -62,6 +72,21 @@ public final class Benchmark {
         return report;
     }
 
+    /** States the ratios of a run of the large workload, which may be scaled down. */
+    private void reportScale() {
+        Workload workload = settings.workload();
+        report.putFigure("payload_length", workload.payloadLength());
+        report.putFigure("has_narrow_rows", workload.payloadLength() < Workload.DEFAULT_PAYLOAD_LENGTH);
+        report.putFigure("evicts_page_cache", cluster != null);
+        int nodeCount = endpoints.sqlAddresses().size();
+        double rowCountPerNode = (double) workload.rowCount() * Math.min(SERVING_REPLICA_COUNT, nodeCount) / nodeCount;
+        report.putFigure(
+                "million_rows_per_memory_gib",
+                settings.memoryLimitBytes() == Long.MAX_VALUE
+                        ? Double.NaN
+                        : rowCountPerNode / 1e6 * (1 << 30) / settings.memoryLimitBytes());
+    }
+
     private History recordHistory() throws IOException, SQLException, InterruptedException {
         try (LoadRun run = new LoadRun(
                         endpoints,
@@ -71,7 +96,9 @@ public final class Benchmark {
                         settings.tick(),
                         progress);
                 ResourceMonitor monitor = new ResourceMonitor(endpoints, cluster)) {
-            run.loadRows();
+            PreloadMeter preload = run.loadRows();
+            report.putFigure("preload_seconds", preload.getSeconds());
+            report.putFigure("preload_rate_by_tenth", preload.listRatesByTenth());
             if (settings.scenario().hasEvent()) {
                 run.getChanges().setPeakRateFactor(ChangeMix.OVERLOAD_FACTOR);
             }
@@ -91,7 +118,7 @@ public final class Benchmark {
             FutureTask<Boolean> background = new FutureTask<>(() -> {
                 activity.runActivity();
                 if (event != null) {
-                    event.runEvent(run.getChanges().getFeeds());
+                    event.runEvent(run.getChanges().getFeeds(), cluster);
                 }
                 if (settings.scenario() == Scenario.SCAN_COMPARISON) {
                     comparison.timeUnderLoad(window);
@@ -115,6 +142,7 @@ public final class Benchmark {
                 changeRate = ScenarioEvent.computeSavedRate(history.acknowledgements(), window);
             }
             List<Observation> observations = ordinaryQueries.stream()
+                    .filter(query -> event == null || !event.hasInterrupted(query))
                     .filter(query -> disruptions.stream()
                             .noneMatch(disruption -> disruption.containsTime(query.scheduledMicros())))
                     .toList();

@@ -16,6 +16,7 @@ import org.HdrHistogram.Histogram;
 record PassCriteria(TimeWindow window, Report report) {
     static final double MAX_LAG_MILLIS = 50;
     private static final double MAX_DASHBOARD_MILLIS = 2_000;
+    private static final int PAGE_BYTES = 4_096;
 
     void evaluateGenerator(long offeredRate, double achievedRate, Histogram delayMicros, long backpressureCount) {
         double delayMillis = delayMicros.getValueAtPercentile(99) / 1000.0;
@@ -154,8 +155,9 @@ record PassCriteria(TimeWindow window, Report report) {
         report.putFigure("object_bytes_per_change", sumValues(ratesByKind) / changeRate);
         report.putFigure(
                 "spill_bytes_per_change", monitor.computeRate(window, ResourceSample::getSpillBytes) / changeRate);
-        report.putFigure(
-                "disk_read_bytes_per_change", monitor.computeRate(window, ResourceSample::diskReadBytes) / changeRate);
+        double readBytesPerChange = monitor.computeRate(window, ResourceSample::diskReadBytes) / changeRate;
+        report.putFigure("disk_read_bytes_per_change", readBytesPerChange);
+        report.putFigure("page_reads_per_change", readBytesPerChange / PAGE_BYTES);
         report.putFigure(
                 "pool_load_bytes_per_change", monitor.computeRate(window, ResourceSample::poolLoadBytes) / changeRate);
     }

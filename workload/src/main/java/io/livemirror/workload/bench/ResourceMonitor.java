@@ -158,6 +158,7 @@ final class ResourceMonitor implements AutoCloseable {
         try {
             return ResultReader.queryRows(session.getConnection(), TABLES_SQL);
         } catch (SQLException exception) {
+            session.reconnectIfBroken();
             return List.of();
         }
     }

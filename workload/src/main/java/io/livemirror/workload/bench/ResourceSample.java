@@ -68,11 +68,13 @@ record ResourceSample(
         if (lastIndex <= firstIndex) {
             return Double.NaN;
         }
-        ResourceSample first = measured.get(firstIndex);
-        ResourceSample last = measured.get(lastIndex);
-        return (field.applyAsDouble(last) - field.applyAsDouble(first))
-                * 1e6
-                / (last.timestampMicros - first.timestampMicros);
+        double increase = 0;
+        for (int index = firstIndex; index < lastIndex; index++) {
+            // A restart resets a node's counters.
+            increase += Math.max(
+                    0, field.applyAsDouble(measured.get(index + 1)) - field.applyAsDouble(measured.get(index)));
+        }
+        return increase * 1e6 / (measured.get(lastIndex).timestampMicros - measured.get(firstIndex).timestampMicros);
     }
 
     private static int countSamplesBefore(List<ResourceSample> samples, long micros) {

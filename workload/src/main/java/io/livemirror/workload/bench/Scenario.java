@@ -32,6 +32,8 @@ public enum Scenario {
     CATCH_UP,
     /** Silences one source for 60 s. */
     SOURCE_DOWN,
+    /** Kills the first node and starts it again at once. */
+    RESTART,
     /** Commits a bulk transaction once a minute. */
     LARGE_TRANSACTION,
     /** Sends all changes through one source. */
@@ -73,7 +75,7 @@ public enum Scenario {
 
     /** Returns whether the scenario has a {@link ScenarioEvent}. */
     public boolean hasEvent() {
-        return this == OVERLOAD || this == CATCH_UP || this == SOURCE_DOWN;
+        return this == OVERLOAD || this == CATCH_UP || this == SOURCE_DOWN || this == RESTART;
     }
 
     public ChangeMix createChangeMix(long rate, int bulkChangeCount, Duration warmUp) {

@@ -1,5 +1,7 @@
 package io.livemirror.workload.bench;
 
+import io.livemirror.server.local.LocalCluster;
+import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.driver.SourceFeed;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.history.Acknowledgement;
@@ -8,9 +10,12 @@ import io.livemirror.workload.history.Observation;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.query.QueryRole;
+import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The overload or outage of a scenario, and the criteria of the recovery from it. */
 public final class ScenarioEvent {
@@ -21,11 +26,14 @@ public final class ScenarioEvent {
     private static final long INTERVAL_MICROS = 10 * Timestamps.MICROS_PER_SECOND;
 
     private static final double MAX_SAVE_DELAY_MILLIS = 1_000;
+    private static final int RESTARTED_NODE_ID = 1;
+    private static final int MAX_RESTART_SECONDS = 15;
 
     private final Scenario scenario;
     private final TimeWindow measurement;
     private final TimeWindow event;
     private final Report report;
+    private volatile long restartMicros = Long.MAX_VALUE;
 
     ScenarioEvent(Scenario scenario, TimeWindow measurement, Report report) {
         this.scenario = scenario;
@@ -41,11 +49,15 @@ public final class ScenarioEvent {
     }
 
     private static long getEventMicros(Scenario scenario) {
-        return scenario == Scenario.OVERLOAD ? ChangeMix.OVERLOAD_MICROS : Timestamps.MICROS_PER_MINUTE;
+        return switch (scenario) {
+            case OVERLOAD -> ChangeMix.OVERLOAD_MICROS;
+            case RESTART -> 0;
+            default -> Timestamps.MICROS_PER_MINUTE;
+        };
     }
 
-    /** Pauses the scenario's senders for the event. An overload is part of the workload instead. */
-    void runEvent(List<SourceFeed> feeds) {
+    /** Pauses the scenario's senders for the event, or restarts a node of {@code cluster}. An overload is part of the workload instead. */
+    void runEvent(List<SourceFeed> feeds, @Nullable ManagedCluster cluster) throws IOException {
         List<SourceFeed> pausedFeeds = switch (scenario) {
             case CATCH_UP -> feeds;
             case SOURCE_DOWN -> List.of(feeds.get(SILENT_SOURCE_INDEX));
@@ -58,6 +70,40 @@ public final class ScenarioEvent {
             evaluateOtherSources(feeds);
         }
         pausedFeeds.forEach(feed -> feed.setPaused(false));
+        if (scenario == Scenario.RESTART) {
+            LocalCluster nodes = Objects.requireNonNull(cluster).getLocalCluster();
+            nodes.killNode(RESTARTED_NODE_ID);
+            restartMicros = Timestamps.getCurrentMicros();
+            nodes.startNode(RESTARTED_NODE_ID);
+        }
+    }
+
+    /** Returns whether {@code query} was running when the event killed a node. */
+    boolean hasInterrupted(Observation query) {
+        return scenario == Scenario.RESTART
+                && query.scheduledMicros() < event.startMicros()
+                && query.receivedMicros() >= event.startMicros();
+    }
+
+    /** Reports the time from the start of the node's process until each dashboard has had an answer within its freshness limit. */
+    private void evaluateRestart(List<Observation> observations) {
+        double seconds = measurement.selectObservations(observations, QueryRole.DASHBOARD).stream()
+                .collect(Collectors.toMap(
+                        query -> List.of(query.template(), query.parameter()),
+                        query -> query.answer() != null && query.sentMicros() > restartMicros
+                                ? (query.receivedMicros() - restartMicros) / 1e6
+                                : Double.POSITIVE_INFINITY,
+                        Math::min))
+                .values()
+                .stream()
+                .reduce(Math::max)
+                .orElse(Double.NaN);
+        report.putFigure("restart_to_fresh_dashboards_seconds", seconds);
+        report.requireCondition(
+                Double.isNaN(seconds) || seconds < MAX_RESTART_SECONDS,
+                "restart_to_fresh_dashboards_seconds was %.1f, expected less than %d",
+                seconds,
+                MAX_RESTART_SECONDS);
     }
 
     private void evaluateOtherSources(List<SourceFeed> feeds) {
@@ -76,6 +122,9 @@ public final class ScenarioEvent {
 
     /** Returns the interval from the event's start until lag has recovered, or else until the measurement's end. */
     TimeWindow evaluateRecovery(List<Observation> observations) {
+        if (scenario == Scenario.RESTART) {
+            evaluateRestart(observations);
+        }
         List<Observation> probes = measurement.selectObservations(observations, QueryRole.PROBE);
         long recoveredMicros = Long.MAX_VALUE;
         for (long startMicros = measurement.endMicros() - INTERVAL_MICROS;

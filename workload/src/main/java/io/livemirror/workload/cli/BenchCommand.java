@@ -1,6 +1,7 @@
 package io.livemirror.workload.cli;
 
 import io.livemirror.server.config.NodeConfig;
+import io.livemirror.server.local.LocalClusterOptions;
 import io.livemirror.workload.bench.Benchmark;
 import io.livemirror.workload.bench.BenchmarkSettings;
 import io.livemirror.workload.bench.PeerBenchmark;
@@ -19,6 +20,7 @@ import io.livemirror.workload.peer.PostgresPeer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +31,8 @@ import picocli.CommandLine.Option;
         name = "bench",
         description = "Measures freshness lag and query latency at a fixed change rate, and checks every answer.")
 public final class BenchCommand extends MeasurementCommand {
+    private static final String LARGE_WORKLOAD_MEMORY = "1536m";
+    private static final double LARGE_WORKLOAD_ANALYST_RATE = 0.1;
 
     @Mixin
     DurationOptions durations = new DurationOptions();
@@ -53,8 +57,14 @@ public final class BenchCommand extends MeasurementCommand {
     @Option(
             names = "--analyst-rate",
             paramLabel = "N",
-            description = "The analysts' scans per second, for a cluster whose disks cannot supply 2.")
-    double analystRate = QueryMix.DEFAULT.analystRate();
+            description = "The analysts' scans per second. The default is 2, or 0.1 with --workload large.")
+    private @Nullable Double analystRate;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "The number of local nodes. The default is 3, or 1 with --workload large.")
+    private @Nullable Integer nodeCount;
 
     @Option(names = "--no-queries", description = "Runs only the lag probes.")
     boolean omitsQueries;
@@ -94,7 +104,8 @@ public final class BenchCommand extends MeasurementCommand {
 
     @Override
     Report createReport() throws IOException, SQLException, InterruptedException {
-        long rate = workloadOptions.rate;
+        long rate = workloadOptions.getRate();
+        double analystRate = getAnalystRate();
         WorkloadOptions.checkOption(rate > 0, "--rate is " + rate + ", expected a positive value");
         WorkloadOptions.checkOption(
                 analystRate >= 0.001 && analystRate <= 1000,
@@ -125,13 +136,31 @@ public final class BenchCommand extends MeasurementCommand {
             }
         }
         ClusterEndpoints existingCluster = findExistingCluster();
+        WorkloadOptions.checkOption(
+                existingCluster == null || (nodeCount == null && scenario != Scenario.RESTART),
+                "--nodes and --scenario restart need local nodes, not --servers");
+        if (existingCluster == null && isLarge() && clusterOptions.memory == null) {
+            clusterOptions.memory = LARGE_WORKLOAD_MEMORY;
+        }
         BenchmarkSettings settings = createSettings(workload, existingCluster == null);
         if (existingCluster != null) {
             return new Benchmark(settings, existingCluster, null, System.out).runBenchmark();
         }
-        try (ManagedCluster cluster = startCluster(clusterOptions.createOptions(getMaxDefaultGibibytes()), true)) {
+        LocalClusterOptions defaults = clusterOptions.createOptions(getMaxDefaultGibibytes());
+        int localNodeCount = Objects.requireNonNullElse(nodeCount, isLarge() ? 1 : defaults.nodeCount());
+        try (ManagedCluster cluster =
+                startCluster(new LocalClusterOptions(localNodeCount, defaults.basePort(), defaults.memory()), true)) {
             return new Benchmark(settings, cluster.getEndpoints(), cluster, System.out).runBenchmark();
         }
+    }
+
+    private boolean isLarge() {
+        return workloadOptions.kind == WorkloadKind.LARGE;
+    }
+
+    private double getAnalystRate() {
+        return Objects.requireNonNullElse(
+                analystRate, isLarge() ? LARGE_WORKLOAD_ANALYST_RATE : QueryMix.DEFAULT.analystRate());
     }
 
     private void checkEventOptions(Workload workload) {
@@ -155,7 +184,7 @@ public final class BenchCommand extends MeasurementCommand {
     private BenchmarkSettings createSettings(Workload workload, boolean isLocal) {
         QueryMix queryMix = omitsQueries || scenario == Scenario.SCAN_COMPARISON
                 ? QueryMix.PROBES_ONLY
-                : QueryMix.DEFAULT.withAggregateCache(!omitsCache).withAnalystRate(analystRate);
+                : QueryMix.DEFAULT.withAggregateCache(!omitsCache).withAnalystRate(getAnalystRate());
         boolean hasMemoryLimit = isLocal || clusterOptions.memory != null;
         long memoryLimitBytes = hasMemoryLimit
                 ? NodeConfig.parseMemory(clusterOptions.getMemory(getMaxDefaultGibibytes()))

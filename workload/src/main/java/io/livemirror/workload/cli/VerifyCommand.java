@@ -91,7 +91,7 @@ public final class VerifyCommand extends MeasurementCommand {
         List<Fault> schedule =
                 faults != null ? faults : existingCluster == null ? List.of(Fault.values()) : List.of(Fault.REDELIVERY);
         FaultTest test = new FaultTest(
-                workloadOptions.createWorkload(FaultTest.createChangeMix(schedule, workloadOptions.rate)),
+                workloadOptions.createWorkload(FaultTest.createChangeMix(schedule, workloadOptions.getRate())),
                 schedule,
                 interval,
                 outage,

@@ -23,27 +23,45 @@ final class WorkloadOptions {
 
     private static final long MAX_DEFAULT_DIVERSE_ROW_COUNT = 50_000_000;
 
+    private static final long MAX_DEFAULT_LARGE_ROW_COUNT = 150_000_000;
+    private static final long MAX_DEFAULT_LARGE_RATE = 73_000;
+
+    private final long defaultRate;
     private final long defaultRowCount;
 
     @Option(names = "--workload", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
     WorkloadKind kind = WorkloadKind.DEFAULT;
 
-    @Option(names = "--rate", paramLabel = "N", description = "Changes per second, in all sources.")
-    long rate;
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description =
+                    "Changes per second, in all sources. In bench, 1.8 million by default, or 73,000 with --workload large.")
+    private @Nullable Long rate;
 
     @Option(
             names = "--rows",
             paramLabel = "N",
             description =
-                    "The number of preloaded rows, in all sources. In bench, 200 million by default, or 50 million with --workload diverse.")
+                    "The number of preloaded rows, in all sources. In bench, 200 million by default, 50 million with --workload diverse, or 150 million with large.")
     @Nullable
     Long rowCount;
 
     @Option(names = "--seed", paramLabel = "N", description = "Seeds all generated values.")
     long seed = 1;
 
-    @Option(names = "--sources", paramLabel = "N", description = "The number of sources.")
-    int sourceCount = 48;
+    @Option(
+            names = "--sources",
+            paramLabel = "N",
+            description = "The number of sources. The default is 48, or 1 with --workload large.")
+    @Nullable
+    Integer sourceCount;
+
+    @Option(
+            names = "--payload-length",
+            paramLabel = "N",
+            description = "The characters of random text in each row of --workload large. Fewer save disk space.")
+    int payloadLength = Workload.DEFAULT_PAYLOAD_LENGTH;
 
     @Option(
             names = "--extra-parcels",
@@ -73,8 +91,17 @@ final class WorkloadOptions {
     String partition = "1/1";
 
     WorkloadOptions(long defaultRate, long defaultRowCount) {
-        rate = defaultRate;
+        this.defaultRate = defaultRate;
         this.defaultRowCount = defaultRowCount;
+    }
+
+    long getRate() {
+        return Objects.requireNonNullElse(
+                rate, kind == WorkloadKind.LARGE ? Math.min(defaultRate, MAX_DEFAULT_LARGE_RATE) : defaultRate);
+    }
+
+    private int getSourceCount() {
+        return Objects.requireNonNullElse(sourceCount, kind == WorkloadKind.LARGE ? 1 : 48);
     }
 
     /** Returns the agreed start time, or 0 if the changes start after the preload. */
@@ -88,10 +115,24 @@ final class WorkloadOptions {
                 startTime == null ? Timestamps.getCurrentMicros() : getStartMicros() - SHARED_EPOCH_LEAD_MICROS;
         long preloadedRowCount = Objects.requireNonNullElse(
                 rowCount,
-                kind == WorkloadKind.DIVERSE
-                        ? Math.min(defaultRowCount, MAX_DEFAULT_DIVERSE_ROW_COUNT)
-                        : defaultRowCount);
-        return new Workload(seed, sourceCount, preloadedRowCount, rate, mix, epochMicros, extraParcelCount, kind);
+                switch (kind) {
+                    case DEFAULT -> defaultRowCount;
+                    case DIVERSE -> Math.min(defaultRowCount, MAX_DEFAULT_DIVERSE_ROW_COUNT);
+                    case LARGE -> Math.min(defaultRowCount, MAX_DEFAULT_LARGE_ROW_COUNT);
+                });
+        checkOption(
+                kind == WorkloadKind.LARGE || payloadLength == Workload.DEFAULT_PAYLOAD_LENGTH,
+                "--payload-length needs --workload large");
+        return new Workload(
+                seed,
+                getSourceCount(),
+                preloadedRowCount,
+                getRate(),
+                mix,
+                epochMicros,
+                extraParcelCount,
+                kind,
+                payloadLength);
     }
 
     List<Integer> listSourceIndexes() {
@@ -100,10 +141,10 @@ final class WorkloadOptions {
         int number = Integer.parseInt(matcher.group(1));
         int count = Integer.parseInt(matcher.group(2));
         checkOption(
-                number <= count && count <= sourceCount,
+                number <= count && count <= getSourceCount(),
                 "--partition is " + partition + ", expected I <= N <= --sources");
         checkOption(count == 1 || startTime != null, "--partition needs --start-time");
-        return IntStream.range(0, sourceCount)
+        return IntStream.range(0, getSourceCount())
                 .filter(index -> index % count == number - 1)
                 .boxed()
                 .toList();

@@ -53,7 +53,7 @@ public final class ChangeDriver implements AutoCloseable {
 
     /** Sends the preload as fast as the destinations accept it, and reports the completed fraction. */
     public void sendPreload(DoubleConsumer progressListener) {
-        long stepCount = 1 + workload.rowCount() / workload.sourceCount() / PRELOAD_ROWS_PER_STEP;
+        long stepCount = 1 + workload.countPreloadChanges() / PRELOAD_ROWS_PER_STEP;
         try (ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
             // All sources advance together, because the slowest one determines what the cluster can flush.
@@ -80,7 +80,7 @@ public final class ChangeDriver implements AutoCloseable {
     /** Starts the threads that send the changes scheduled after {@code startMicros}. */
     public void startChanges(long startMicros) {
         feeds.forEach(feed -> feed.startChanges(startMicros));
-        int changeCost = workload.kind() == WorkloadKind.DIVERSE ? 2 : 1;
+        int changeCost = workload.kind() == WorkloadKind.DEFAULT ? 1 : 2;
         double[] rates = feeds.stream()
                 .mapToDouble(feed -> peakRateFactor * changeCost * workload.getSourceRate(feed.getSourceIndex())
                         + BATCH_COST_IN_CHANGES * Timestamps.MICROS_PER_SECOND / tickMicros)

@@ -23,7 +23,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** One run of a workload with its queries against a cluster: schema, preload, changes, final audit and history. */
 public final class LoadRun implements AutoCloseable {
@@ -90,15 +89,11 @@ public final class LoadRun implements AutoCloseable {
     }
 
     /** Sends the preload, waits until every node can query it, and opens the clients' connections. */
-    public void loadRows() throws SQLException, InterruptedException {
+    public PreloadMeter loadRows() throws SQLException, InterruptedException {
         long beginMicros = Timestamps.getCurrentMicros();
-        AtomicLong lastReportMicros = new AtomicLong(beginMicros);
-        changes.sendPreload(fraction -> {
-            if (Timestamps.getCurrentMicros() - lastReportMicros.get() > 10 * Timestamps.MICROS_PER_SECOND) {
-                lastReportMicros.set(Timestamps.getCurrentMicros());
-                progress.printf("Preloading: %.0f%%%n", 100 * fraction);
-            }
-        });
+        PreloadMeter meter = new PreloadMeter(
+                workload.countPreloadChanges() * changes.getFeeds().size(), progress);
+        changes.sendPreload(meter::recordProgress);
         Waiting.waitUntil("the preload is saved", DRAIN_TIMEOUT, () -> changes.isSavedUntil(workload.epochMicros()));
         for (int nodeIndex = 0; nodeIndex < endpoints.sqlAddresses().size(); nodeIndex++) {
             awaitPreloadVisible(nodeIndex);
@@ -107,6 +102,7 @@ public final class LoadRun implements AutoCloseable {
                 "Preloaded %,d rows in %.1f s%n",
                 workload.rowCount(), (Timestamps.getCurrentMicros() - beginMicros) / 1e6);
         queries.openConnections();
+        return meter;
     }
 
     /** Starts changes and queries at {@code agreedStartMicros}, or at once if that is 0. */

@@ -154,7 +154,7 @@ public final class QuerySession implements AutoCloseable {
     }
 
     /** After a failure, makes the next query connect to the next node unless the connection is still open. */
-    private void reconnectIfBroken() {
+    public void reconnectIfBroken() {
         Connection current = connection;
         try {
             if (current != null && !current.isClosed()) {

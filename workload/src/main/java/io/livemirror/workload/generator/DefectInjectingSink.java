@@ -65,7 +65,8 @@ final class DefectInjectingSink implements ChangeSink {
                                 && change.row()[HubLoads.HUB_ID.index()] >= MIN_RARE_HUB_ID)
                 && currentChanges.stream().anyMatch(change -> change.type() == ChangeType.INSERT)
                 && currentChanges.stream()
-                        .anyMatch(change -> change.type() == ChangeType.DELETE && change.table() == Table.PARCEL)) {
+                        .anyMatch(change -> change.type() == ChangeType.DELETE
+                                && change.table().getName().equals(Table.PARCEL.getName()))) {
             injectDefect();
         }
         forwardChanges(currentChanges);

@@ -39,6 +39,9 @@ public final class SourceGenerator {
     private final HubLoads hubLoads = new HubLoads();
     private final ChangePlanner planner;
     private final long[] row = new long[Table.MAX_COLUMN_COUNT];
+    /** The first transactions of the preload insert its rows, and the others age them. */
+    private final long insertTransactionCount;
+
     private final long preloadTransactionCount;
     private final double meanIntervalMicros;
 
@@ -64,7 +67,12 @@ public final class SourceGenerator {
                 .map(table -> new GeneratedTable(workload, sourceIndex, table))
                 .toArray(GeneratedTable[]::new);
         this.planner = new ChangePlanner(workload.kind(), workload.mix(), random, tables);
-        this.preloadTransactionCount = 1 + workload.rowCount() / workload.sourceCount() / PRELOAD_TRANSACTION_ROW_COUNT;
+        this.insertTransactionCount = 1 + workload.rowCount() / workload.sourceCount() / PRELOAD_TRANSACTION_ROW_COUNT;
+        long agedRowCount = workload.kind().getLargeTables().stream()
+                .mapToLong(workload::getAgedRowCount)
+                .sum();
+        this.preloadTransactionCount =
+                insertTransactionCount + Math.ceilDiv(agedRowCount, PRELOAD_TRANSACTION_ROW_COUNT);
         this.meanIntervalMicros = MEAN_SIZE * Timestamps.MICROS_PER_SECOND / workload.getSourceRate(sourceIndex);
         this.nextCommitMicros = workload.epochMicros() - PRELOAD_MICROS;
     }
@@ -123,8 +131,14 @@ public final class SourceGenerator {
         return hubLoads;
     }
 
+    /** Returns the state of this workload's table with the name of {@code table}. */
     public GeneratedTable getTableState(Table table) {
-        return tables[workload.kind().getLargeTables().indexOf(table)];
+        for (GeneratedTable state : tables) {
+            if (state.getTable().getName().equals(table.getName())) {
+                return state;
+            }
+        }
+        throw new IllegalArgumentException("workload=%s has no large table %s".formatted(workload.kind(), table));
     }
 
     public long getRowCount(Table table) {
@@ -155,6 +169,29 @@ public final class SourceGenerator {
     }
 
     private void generatePreloadTransaction() {
+        if (sequence <= insertTransactionCount) {
+            insertPreloadedRows();
+        } else {
+            agePreloadedRows();
+        }
+        nextCommitMicros = sequence == preloadTransactionCount
+                ? Long.MAX_VALUE
+                : workload.epochMicros() - PRELOAD_MICROS + PRELOAD_MICROS * sequence / preloadTransactionCount;
+    }
+
+    private void agePreloadedRows() {
+        long transactionCount = preloadTransactionCount - insertTransactionCount;
+        long transactionNumber = sequence - insertTransactionCount;
+        for (GeneratedTable table : tables) {
+            long agedRowCount = workload.getAgedRowCount(table.getTable());
+            long endIndex = agedRowCount * transactionNumber / transactionCount;
+            for (long index = agedRowCount * (transactionNumber - 1) / transactionCount; index < endIndex; index++) {
+                updateRow(table, table.getPool().chooseAnySlot(random.nextBits()));
+            }
+        }
+    }
+
+    private void insertPreloadedRows() {
         if (sequence == 1 && workload.kind().getTables().contains(Table.HUB)) {
             for (long[] hub : Hubs.listRows(sourceIndex)) {
                 changeCount++;
@@ -163,7 +200,7 @@ public final class SourceGenerator {
         }
         int[] parcelCountByHubId = new int[HubLoads.HUB_COUNT + 1];
         for (GeneratedTable table : tables) {
-            long rowCount = workload.getPreloadedRowCount(table.getTable()) * sequence / preloadTransactionCount;
+            long rowCount = workload.getPreloadedRowCount(table.getTable()) * sequence / insertTransactionCount;
             while (table.getInsertedRowCount() < rowCount) {
                 long state = table.getInsertedRowCount();
                 table.insertRow(state);
@@ -176,9 +213,6 @@ public final class SourceGenerator {
                 changeHub(sequence == 1 ? ChangeType.INSERT : ChangeType.UPDATE, hubId, parcelCountByHubId[hubId]);
             }
         }
-        nextCommitMicros = sequence == preloadTransactionCount
-                ? Long.MAX_VALUE
-                : workload.epochMicros() - PRELOAD_MICROS + PRELOAD_MICROS * sequence / preloadTransactionCount;
     }
 
     private void scheduleNextTransaction() {

@@ -25,7 +25,7 @@ public record History(
         List<Acknowledgement> acknowledgements,
         List<FaultWindow> faults,
         long anomalyCount) {
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     /** Reads a file of gzip-compressed JSON. */
     public static History readFile(Path file) throws IOException {

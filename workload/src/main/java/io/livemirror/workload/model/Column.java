@@ -30,11 +30,6 @@ public record Column(
         return new Column(index, name, type, false, null);
     }
 
-    /** Returns an ascending bigint, or a random uuid if the system property {@code livemirror.uuidKeys} is true. */
-    static Column ofId(int index, String name) {
-        return Boolean.getBoolean("livemirror.uuidKeys") ? ofUuid(index, name) : of(index, name, DataType.BIGINT);
-    }
-
     static Column ofText(int index, String name, TextEncoder textEncoder) {
         return new Column(index, name, DataType.TEXT, false, textEncoder);
     }

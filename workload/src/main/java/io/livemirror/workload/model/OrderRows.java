@@ -19,7 +19,7 @@ public final class OrderRows extends RowDefinition {
     public static final int CUSTOMER_COUNT = 20_000_000;
     public static final int MAX_AMOUNT_CENTS = 150_000;
 
-    public static final Column ORDER_ID = Column.ofId(0, "order_id");
+    public static final Column ORDER_ID = Column.of(0, "order_id", DataType.BIGINT);
     public static final Column CUSTOMER_ID = Column.of(1, "customer_id", DataType.BIGINT);
     public static final Column STATUS = Column.ofText(2, "status", STATUSES);
     public static final Column CHANNEL = Column.ofText(3, "channel", CHANNELS);
@@ -66,6 +66,7 @@ public final class OrderRows extends RowDefinition {
                 ((identity >>> 20) & 3) != 0 ? Column.NULL : Hashing.toSkewed(details >>> 32, 2_000);
         row[CREATED_AT.index()] = createdAt;
         row[UPDATED_AT.index()] = computeUpdatedAt(state, createdAt, version >>> 32);
+        row[COLUMNS.size()] = choosePayload(version);
     }
 
     @Override

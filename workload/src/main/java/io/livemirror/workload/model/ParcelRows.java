@@ -23,8 +23,8 @@ public final class ParcelRows extends RowDefinition {
     public static final int AT_HUB = STATUSES.getIndex("at_hub");
     public static final int MAX_WEIGHT_GRAMS = 31_500;
 
-    public static final Column PARCEL_ID = Column.ofId(0, "parcel_id");
-    public static final Column ORDER_ID = Column.ofId(1, "order_id");
+    public static final Column PARCEL_ID = Column.of(0, "parcel_id", DataType.BIGINT);
+    public static final Column ORDER_ID = Column.of(1, "order_id", DataType.BIGINT);
     public static final Column TRACKING_CODE = Column.ofText(2, "tracking_code", ParcelRows::encodeTrackingCode);
     public static final Column STATUS = Column.ofText(3, "status", STATUSES);
     public static final Column HUB_ID = Column.of(4, "hub_id", DataType.INTEGER);
@@ -90,6 +90,7 @@ public final class ParcelRows extends RowDefinition {
         row[IS_FRAGILE.index()] = ((details >>> 34) & 15) == 0 ? 1 : 0;
         row[CREATED_AT.index()] = createdAt;
         row[UPDATED_AT.index()] = computeUpdatedAt(state, createdAt, version >>> 27);
+        row[COLUMNS.size()] = choosePayload(version);
     }
 
     @Override

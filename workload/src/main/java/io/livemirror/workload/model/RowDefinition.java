@@ -29,7 +29,11 @@ public abstract sealed class RowDefinition
     private static final long MAX_PRELOADED_UPDATE_DELAY_MICROS = 3 * Timestamps.MICROS_PER_DAY;
     private static final long CREATION_JITTER_MICROS = Timestamps.MICROS_PER_MINUTE;
 
+    /** The highest time units stand for the hour before the epoch, in which preloaded rows are replaced. */
+    private static final long NEGATIVE_TIME_UNIT_COUNT = (60 * Timestamps.MICROS_PER_MINUTE) >> TIME_UNIT_SHIFT;
+
     private final long seed;
+    private final int payloadLength;
     private final int sourceIndex;
     private final int sourceCount;
     private final long epochMicros;
@@ -39,6 +43,7 @@ public abstract sealed class RowDefinition
 
     RowDefinition(Workload workload, int sourceIndex, Table table) {
         this.seed = Hashing.mixBits(workload.getSourceSeed(sourceIndex) + table.ordinal() + 1);
+        this.payloadLength = workload.payloadLength();
         this.sourceIndex = sourceIndex;
         this.sourceCount = workload.sourceCount();
         this.epochMicros = workload.epochMicros();
@@ -50,9 +55,9 @@ public abstract sealed class RowDefinition
 
     public static RowDefinition create(Workload workload, int sourceIndex, Table table) {
         return switch (table) {
-            case PARCEL -> new ParcelRows(workload, sourceIndex);
-            case SCAN_EVENT -> new ScanEventRows(workload, sourceIndex);
-            case ORDERS -> new OrderRows(workload, sourceIndex);
+            case PARCEL, LARGE_PARCEL -> new ParcelRows(workload, sourceIndex);
+            case SCAN_EVENT, LARGE_SCAN_EVENT -> new ScanEventRows(workload, sourceIndex);
+            case ORDERS, LARGE_ORDERS -> new OrderRows(workload, sourceIndex);
             case SHIPMENT -> new ShipmentRows(workload, sourceIndex);
             case PAYMENT -> new PaymentRows(workload, sourceIndex);
             case TICKET -> new TicketRows(workload, sourceIndex);
@@ -64,9 +69,9 @@ public abstract sealed class RowDefinition
     /** Returns the columns that form the category of {@code table}, least significant digit first. */
     public static List<Column> getCategoryColumns(Table table) {
         return switch (table) {
-            case PARCEL -> List.of(ParcelRows.STATUS, ParcelRows.SERVICE_LEVEL);
-            case SCAN_EVENT -> List.of(ScanEventRows.EVENT_TYPE);
-            case ORDERS -> List.of(OrderRows.STATUS, OrderRows.CHANNEL);
+            case PARCEL, LARGE_PARCEL -> List.of(ParcelRows.STATUS, ParcelRows.SERVICE_LEVEL);
+            case SCAN_EVENT, LARGE_SCAN_EVENT -> List.of(ScanEventRows.EVENT_TYPE);
+            case ORDERS, LARGE_ORDERS -> List.of(OrderRows.STATUS, OrderRows.CHANNEL);
             case SHIPMENT -> List.of(ShipmentRows.STATUS);
             case PAYMENT -> List.of(PaymentRows.STATUS, PaymentRows.METHOD);
             case TICKET -> List.of(TicketRows.STATUS, TicketRows.PRIORITY);
@@ -112,6 +117,11 @@ public abstract sealed class RowDefinition
         return Hashing.mixBits(~seed + state * Hashing.GOLDEN_GAMMA);
     }
 
+    /** Returns the value of the column that the large workload appends to a table. */
+    final long choosePayload(long randomBits) {
+        return LargeColumns.choosePayload(randomBits, payloadLength);
+    }
+
     final long computeCreatedAt(long state, long randomBits) {
         long rowsSinceEpoch = getRowNumber(state) - preloadedRowCount;
         double intervalMicros = rowsSinceEpoch < 0 ? preloadedRowIntervalMicros : insertIntervalMicros;
@@ -121,7 +131,8 @@ public abstract sealed class RowDefinition
     }
 
     final long computeUpdatedAt(long state, long createdAt, long randomBits) {
-        long timeUnits = state >>> ROW_NUMBER_BITS;
+        long timeUnits = ((state + (NEGATIVE_TIME_UNIT_COUNT << ROW_NUMBER_BITS)) >>> ROW_NUMBER_BITS)
+                - NEGATIVE_TIME_UNIT_COUNT;
         if (timeUnits != 0) {
             return epochMicros + ((timeUnits - 1) << TIME_UNIT_SHIFT) - (randomBits & ((1 << TIME_UNIT_SHIFT) - 1));
         }

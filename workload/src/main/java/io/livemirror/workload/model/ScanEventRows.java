@@ -9,7 +9,7 @@ public final class ScanEventRows extends RowDefinition {
             List.of("pickup", "arrival", "sort", "departure", "delivery", "exception"), 14, 24, 22, 24, 13, 3);
     public static final int MAX_DWELL_SECONDS = 43_200;
 
-    public static final Column PARCEL_ID = Column.ofId(0, "parcel_id");
+    public static final Column PARCEL_ID = Column.of(0, "parcel_id", DataType.BIGINT);
     public static final Column SCAN_NUMBER = Column.of(1, "scan_number", DataType.SMALLINT);
     public static final Column HUB_ID = Column.of(2, "hub_id", DataType.INTEGER);
     public static final Column EVENT_TYPE = Column.ofText(3, "event_type", EVENT_TYPES);
@@ -40,6 +40,7 @@ public final class ScanEventRows extends RowDefinition {
                 ((version >>> 16) & 7) == 0 ? Column.NULL : Hashing.toSkewed(version >>> 32, MAX_DWELL_SECONDS);
         row[SCANNED_AT.index()] =
                 computeUpdatedAt(state, computeCreatedAt(state, identity >>> 32), Hashing.mixBits(version));
+        row[COLUMNS.size()] = choosePayload(version);
     }
 
     @Override

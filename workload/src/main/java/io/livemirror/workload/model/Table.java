@@ -14,24 +14,37 @@ public enum Table {
     PAYMENT(PaymentRows.COLUMNS, 2, 4.0 / 9),
     /** The large tables take 90% of all changes, so this one takes a fifth. */
     TICKET(TicketRows.COLUMNS, 1, 2.0 / 9),
-    HUB(Hubs.COLUMNS, 1, 0);
+    HUB(Hubs.COLUMNS, 1, 0),
+    LARGE_PARCEL(PARCEL),
+    LARGE_SCAN_EVENT(SCAN_EVENT),
+    LARGE_ORDERS(ORDERS);
 
     public static final int MAX_COLUMN_COUNT = 30;
 
     @SuppressWarnings("ImmutableEnumChecker") // The list and its columns are immutable.
     private final List<Column> columns;
 
+    private final String tableName;
     private final int keyColumnCount;
     private final double rowShare;
 
     Table(List<Column> columns, int keyColumnCount, double rowShare) {
+        this.tableName = name().toLowerCase(Locale.ROOT);
         this.columns = columns;
         this.keyColumnCount = keyColumnCount;
         this.rowShare = rowShare;
     }
 
+    /** Creates the large workload's variant of {@code baseTable}, which has the same name and serves the same queries. */
+    Table(Table baseTable) {
+        this.tableName = baseTable.tableName;
+        this.columns = LargeColumns.convertColumns(baseTable.columns);
+        this.keyColumnCount = baseTable.keyColumnCount;
+        this.rowShare = baseTable.rowShare;
+    }
+
     public String getName() {
-        return name().toLowerCase(Locale.ROOT);
+        return tableName;
     }
 
     public List<Column> getColumns() {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param rate the changes per second of all sources
  * @param epochMicros the time at which the preloaded history ends; changes start at or after it
  * @param extraParcelCount how many of the {@code rowCount} rows are parcels before the tables share the rest
+ * @param payloadLength the number of characters in the column {@code payload} of the large workload
  */
 public record Workload(
         long seed,
@@ -23,7 +24,13 @@ public record Workload(
         ChangeMix mix,
         long epochMicros,
         long extraParcelCount,
-        WorkloadKind kind) {
+        WorkloadKind kind,
+        int payloadLength) {
+    /** Makes a row of the large workload take about 300 bytes in a data file. */
+    public static final int DEFAULT_PAYLOAD_LENGTH = 280;
+
+    private static final double AGED_ROW_SHARE = 0.1;
+
     /** With fewer sources, all commit at the same rate. */
     private static final int MIN_SKEWED_SOURCE_COUNT = 8;
 
@@ -44,6 +51,24 @@ public record Workload(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "extra-parcels=%d must be between 0 and rows=%d".formatted(extraParcelCount, rowCount));
         }
+        if (payloadLength < 0 || payloadLength > LargeColumns.MAX_PAYLOAD_LENGTH) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "payload-length=%d must be between 0 and %d"
+                            .formatted(payloadLength, LargeColumns.MAX_PAYLOAD_LENGTH));
+        }
+    }
+
+    public Workload(
+            long seed,
+            int sourceCount,
+            long rowCount,
+            long rate,
+            ChangeMix mix,
+            long epochMicros,
+            long extraParcelCount,
+            WorkloadKind kind) {
+        this(seed, sourceCount, rowCount, rate, mix, epochMicros, extraParcelCount, kind, DEFAULT_PAYLOAD_LENGTH);
     }
 
     public Workload(long seed, int sourceCount, long rowCount, long rate, ChangeMix mix, long epochMicros) {
@@ -89,6 +114,20 @@ public record Workload(
         double sharedRowCount = (rowCount - extraParcelCount) * table.getRowShare();
         return Math.round(
                 (sharedRowCount + (table == kind.getLargeTables().getFirst() ? extraParcelCount : 0)) / sourceCount);
+    }
+
+    /** Returns the number of uniformly chosen rows of a large table that each source replaces at the end of its preload. */
+    public long getAgedRowCount(Table table) {
+        return Math.round(getPreloadedRowCount(table) * getAgedRowShare());
+    }
+
+    /** Returns the number of rows that each source inserts or replaces in its preload. */
+    public long countPreloadChanges() {
+        return Math.round(rowCount * (1 + getAgedRowShare())) / sourceCount;
+    }
+
+    private double getAgedRowShare() {
+        return kind == WorkloadKind.LARGE ? AGED_ROW_SHARE : 0;
     }
 
     /** Returns the statements that create the tables and sources. */

@@ -49,7 +49,9 @@ public enum QueryTemplate {
     TOP_CUSTOMERS(QueryRole.ANALYST, WorkloadKind.DIVERSE),
     TICKETS_BY_SERVICE(QueryRole.ANALYST, WorkloadKind.DIVERSE),
     HEAVIEST_BY_COURIER(QueryRole.ANALYST, WorkloadKind.DIVERSE),
-    TICKET_SEARCH(QueryRole.ANALYST, WorkloadKind.DIVERSE);
+    TICKET_SEARCH(QueryRole.ANALYST, WorkloadKind.DIVERSE),
+    /** Replaces {@link #TOP_PARCELS} in the large workload, which shares the other templates of the default one. */
+    TOP_UUID_PARCELS(QueryRole.ANALYST, WorkloadKind.LARGE);
 
     public static final int PARAMETER_SET_COUNT = 5;
 
@@ -72,6 +74,11 @@ public enum QueryTemplate {
 
     /** Lists the dashboards or the analysts' scans of a workload. All workloads share the probe and the checksum. */
     public static List<QueryTemplate> listByRole(WorkloadKind kind, QueryRole role) {
+        if (kind == WorkloadKind.LARGE) {
+            return listByRole(WorkloadKind.DEFAULT, role).stream()
+                    .map(template -> template == TOP_PARCELS ? TOP_UUID_PARCELS : template)
+                    .toList();
+        }
         return Arrays.stream(values())
                 .filter(template -> template.kind == kind && template.role == role)
                 .toList();
@@ -161,13 +168,16 @@ public enum QueryTemplate {
                         groupBy(ScanEventRows.HUB_ID, ScanEventRows.EVENT_TYPE),
                         List.of(Measure.ofSum(ScanEventRows.DWELL_SECONDS)));
             case PARCELS_BY_CHANNEL -> createJoin(bits);
-            case TOP_PARCELS ->
+            case TOP_PARCELS, TOP_UUID_PARCELS ->
                 new TopRowsQuery(
                         new Selection(
                                 Table.PARCEL,
                                 chooseRange(ParcelRows.WEIGHT_KG, ParcelRows.MAX_WEIGHT_GRAMS, bits),
                                 Filter.matchNonNull(ParcelRows.DECLARED_VALUE)),
-                        List.of(ParcelRows.PARCEL_ID, ParcelRows.TRACKING_CODE, ParcelRows.DECLARED_VALUE));
+                        List.of(
+                                kind.getLargeTables().getFirst().getColumns().getFirst(),
+                                ParcelRows.TRACKING_CODE,
+                                ParcelRows.DECLARED_VALUE));
             case CHECKSUM -> new ChecksumQuery(Table.values()[index]);
             case EXPORT -> new ExportQuery(index);
             case SHIPMENTS_BY_REGION ->
