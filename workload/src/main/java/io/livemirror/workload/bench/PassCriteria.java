@@ -3,6 +3,7 @@ package io.livemirror.workload.bench;
 import io.livemirror.workload.driver.QueryDriver;
 import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
+import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.query.QueryRole;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ record PassCriteria(TimeWindow window, Report report) {
     static final double MAX_LAG_MILLIS = 50;
     private static final double MAX_DASHBOARD_MILLIS = 2_000;
     private static final int PAGE_BYTES = 4_096;
+    private static final int MAX_DESCRIBED_SECOND_COUNT = 20;
 
     void evaluateGenerator(long offeredRate, double achievedRate, Histogram delayMicros, long backpressureCount) {
         double delayMillis = delayMicros.getValueAtPercentile(99) / 1000.0;
@@ -119,11 +121,31 @@ record PassCriteria(TimeWindow window, Report report) {
         }
         report.putFigure("excluding_dashboard_lag_p99_ms", lagMillis);
         report.putFigure("excluding_dashboard_p99_ms", latencyMillis);
+        report.putFigure("excluding_dashboard_errors", describeErrors(dashboards));
         report.requireCondition(
                 lagMillis < MAX_LAG_MILLIS && latencyMillis < MAX_DASHBOARD_MILLIS,
                 "dashboards that exclude the silent source had a p99 lag of %.0f ms and a p99 latency of %.0f ms",
                 lagMillis,
                 latencyMillis);
+    }
+
+    /** Describes the first seconds of the window in which queries failed, each with its count and its last error. */
+    private List<String> describeErrors(List<Observation> queries) {
+        return queries.stream()
+                .filter(query -> query.answer() == null && window.containsTime(query.scheduledMicros()))
+                .collect(Collectors.groupingBy(
+                        query -> (query.scheduledMicros() - window.startMicros()) / Timestamps.MICROS_PER_SECOND,
+                        TreeMap::new,
+                        Collectors.toList()))
+                .entrySet()
+                .stream()
+                .limit(MAX_DESCRIBED_SECOND_COUNT)
+                .map(second -> "%d at %d s: %s"
+                        .formatted(
+                                second.getValue().size(),
+                                second.getKey(),
+                                second.getValue().getLast().errorMessage()))
+                .toList();
     }
 
     /** Reports the mean age of the snapshots by stage, as the gateways sampled it, and the same for the late ones. */
