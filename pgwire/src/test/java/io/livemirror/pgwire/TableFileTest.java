@@ -149,7 +149,16 @@ class TableFileTest {
     @Test
     void unenforcedClausesAreRefused() throws IOException {
         client.queryRows("CREATE TEMP TABLE private (id int); CREATE TABLE public.mirrored (id int PRIMARY KEY)");
-        assertThat(client.queryError("INSERT INTO mirrored VALUES (1)")).startsWith("25006");
+        for (String sql : List.of(
+                "INSERT INTO mirrored VALUES (1)",
+                "UPDATE mirrored SET id = 1",
+                "DELETE FROM mirrored",
+                "DELETE FROM mirrored WHERE false",
+                "MERGE INTO mirrored USING t ON true WHEN MATCHED THEN DELETE",
+                "TRUNCATE mirrored",
+                "COPY mirrored FROM STDIN")) {
+            assertThat(client.queryError(sql)).as(sql).startsWith("25006");
+        }
         for (String sql : List.of(
                 "CREATE TABLE v (id int CHECK (id > 0))",
                 "CREATE TABLE v (id int REFERENCES t)",

@@ -236,7 +236,7 @@ final class TableWrite implements AutoCloseable {
         }
     }
 
-    /** A file needs no column for a constant default, but stores the value of any other. */
+    /** Adds the default of each column that {@code columns} lacks. */
     private void submitRows(List<ColumnSchema> columns, long byteCount, Supplier<List<Batch>> rows) {
         List<ColumnSchema> storedColumns = new ArrayList<>(columns);
         List<Literal> defaults = new ArrayList<>();

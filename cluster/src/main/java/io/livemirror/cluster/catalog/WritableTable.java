@@ -1,6 +1,7 @@
 package io.livemirror.cluster.catalog;
 
 import io.livemirror.core.schema.TableSchema;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -9,7 +10,7 @@ import java.util.stream.Stream;
  * A table that SQL statements write. No source's log knows it.
  *
  * @param storageId identifies the table from its creation, whereas its id can change until that commits
- * @param defaultExpressions by column id, the defaults that each statement evaluates
+ * @param defaultExpressions by column id, the SQL of the defaults. A column's {@code defaultText} is only for rows that precede it.
  * @param viewId the hidden view that has the query of a materialized view, or 0
  */
 public record WritableTable(
@@ -73,18 +74,24 @@ public record WritableTable(
                                 .toList());
     }
 
-    /** Also removes the indexes of dropped columns. */
+    /** Also removes the defaults and indexes of dropped columns. */
     public WritableTable withDefinition(TableDefinition newDefinition) {
+        Map<Integer, String> retainedDefaults = new HashMap<>(defaultExpressions);
+        retainedDefaults.keySet().removeIf(id -> newDefinition.schema().findColumnIndex(id) < 0);
         return new WritableTable(
                 storageId,
                 newDefinition,
-                defaultExpressions,
+                retainedDefaults,
                 indexes.stream()
                         .filter(index -> index.columnIds.stream()
                                 .allMatch(id -> newDefinition.schema().findColumnIndex(id) >= 0))
                         .toList(),
                 viewId,
                 files);
+    }
+
+    public WritableTable withDefaultExpressions(Map<Integer, String> newDefaults) {
+        return new WritableTable(storageId, definition, newDefaults, indexes, viewId, files);
     }
 
     public WritableTable withIndexes(List<Index> newIndexes) {

@@ -194,17 +194,8 @@ final class TableStatements {
         }
     }
 
-    /** Returns the SQL of a writable column's default if it is no constant. A statement evaluates it only once. */
-    static @Nullable String findDefaultExpression(ColumnDefinition column, DataType type) {
-        if (!hasComputedDefault(column, type)) {
-            return null;
-        }
-        ExpressionNode value = column.defaultValue();
-        if (value == null || ExpressionProperties.isVolatile(ConstantBinder.bindConstant(value, type))) {
-            throw LivemirrorException.createUnsupported(
-                    "a serial type or a volatile function in the default of column \"" + column.name() + "\"");
-        }
-        return column.defaultSql();
+    static boolean isSerial(ColumnDefinition column) {
+        return SERIAL_TYPES.containsKey(column.type().name());
     }
 
     ColumnSchema resolveColumn(ColumnDefinition column, boolean isNewTable) {
@@ -264,6 +255,11 @@ final class TableStatements {
             throw LivemirrorException.createUnsupported(
                     "a function in the default of new column \"" + columnName + "\"");
         }
+        return formatValue(node, type);
+    }
+
+    @Nullable
+    String formatValue(ExpressionNode node, DataType type) {
         Literal value = Constants.evaluateExpression(ConstantBinder.bindConstant(node, type), context);
         if (value.isNull()) {
             return null;
@@ -274,7 +270,7 @@ final class TableStatements {
 
     private static boolean hasComputedDefault(ColumnDefinition column, DataType type) {
         ExpressionNode value = column.defaultValue();
-        return value == null ? SERIAL_TYPES.containsKey(column.type().name()) : isComputed(value, type);
+        return value == null ? isSerial(column) : isComputed(value, type);
     }
 
     private static boolean isComputed(ExpressionNode node, DataType type) {

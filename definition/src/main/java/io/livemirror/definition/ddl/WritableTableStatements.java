@@ -10,6 +10,7 @@ import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.setting.Settings;
@@ -31,6 +32,7 @@ import io.livemirror.sql.ast.DefinitionStatement.TableAction;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.WriteStatement;
 import io.livemirror.sql.binder.ConstantBinder;
+import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.relation.Relation;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -85,8 +87,8 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
             // Column ids count from 1.
             defaultExpressions.compute(
                     columns.size(),
-                    (_, _) -> TableStatements.findDefaultExpression(
-                            column, columns.getLast().type()));
+                    (_, _) -> DefaultExpressions.formatDefault(
+                            column, columns.getLast().type(), context));
         }
         String storageId = UUID.randomUUID().toString();
         return new CatalogChange("CREATE TABLE", (editor, notices) -> {
@@ -155,15 +157,22 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
                 return;
             }
             TableEditor tableEditor = TableEditor.alterTable(table);
+            Map<Integer, String> defaultExpressions = new HashMap<>(table.defaultExpressions());
             for (TableAction action : alter.actions()) {
                 if (!isSupported(action, table, tableEditor)) {
                     throw LivemirrorException.createUnsupported(
                             "this action of ALTER TABLE on \"" + alter.name() + "\"");
                 }
-                tables.applyAction(action, tableEditor, editor, notices);
+                if (action instanceof AddColumn add
+                        && !tableEditor.hasColumn(add.column().name())) {
+                    addColumn(add.column(), tableEditor, defaultExpressions);
+                } else {
+                    tables.applyAction(action, tableEditor, editor, notices);
+                }
             }
             requireColumn(tableEditor.getColumns());
-            editor.putWritableTable(table.withDefinition(tableEditor.build()));
+            editor.putWritableTable(
+                    table.withDefaultExpressions(defaultExpressions).withDefinition(tableEditor.build()));
             // A view follows a rename, because it refers to ids.
             if (!alter.actions().stream()
                     .allMatch(action -> action instanceof RenameTable || action instanceof RenameColumn)) {
@@ -171,6 +180,16 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
                         before, editor.getCatalog(), table.getSchema().id());
             }
         });
+    }
+
+    /** The existing rows get the value that the default has now. */
+    private void addColumn(ColumnDefinition column, TableEditor table, Map<Integer, String> defaultExpressions) {
+        TableStatements tables = new TableStatements(searchPath, context);
+        DataType type = tables.resolveColumn(column, true).type();
+        String sql = DefaultExpressions.formatDefault(column, type, context);
+        String valueText = sql == null ? null : tables.formatValue(SqlParser.parseDefault(sql), type);
+        table.addColumn(new ColumnSchema(0, column.name(), type, !column.notNull(), valueText));
+        defaultExpressions.compute(table.getColumn(column.name()).id(), (_, _) -> sql);
     }
 
     static CatalogChange compileQuota(SetQuota statement) {

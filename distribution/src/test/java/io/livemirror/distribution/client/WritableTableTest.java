@@ -76,6 +76,47 @@ class WritableTableTest {
     }
 
     @Test
+    void defaultsFollowEachTypeChange() throws Exception {
+        // Each line has a column's successive types, and then its possible defaults.
+        for (String line : """
+                real; float8 -> 0.1; '0.1'; ('0.1'); 0.1::real; 0.1::float8; 1 / 3.0; 16777217; abs(-0.1); NULL
+                int2; int; bigint; numeric(22,1); numeric(30,3); numeric -> 2.56; 2.5::float8; '3'; 2.56::int; -7
+                numeric(5,1); numeric(9,2); numeric(25,3); numeric -> 1.26549; '1.26549'; 1.26::numeric(5,1); 2; 0.1::real
+                varchar(2); varchar(3); text -> 'ab  '; 'abcd'::varchar(2); 12; E'\\\\'''; 'a'::char(2)
+                timestamp(0); timestamp(2); timestamp -> '2020-01-01 00:00:00.6789'; timestamptz '2020-01-01 00:00:00.6789'
+                timestamptz(0); timestamptz -> '2020-01-01 00:00:00.6'; date '2020-01-01'; date_trunc('hour', '2020-01-01'::timestamptz)
+                time(0); time(2); time -> '10:00:00.6789'; '10:00:00.6789'::time(1)
+                interval(0); interval(2); interval -> '1.6789 s'; interval '1.6789 s'
+                """.lines().toList()) {
+            String[] parts = line.split(" -> ", 2);
+            List<String> types = List.of(parts[0].split("; ", -1));
+            for (String value : parts[1].split("; ", -1)) {
+                servers.compareStatement("ana5", """
+                        SET TimeZone = 'Asia/Tokyo'; CREATE TEMP TABLE w (id int, created %1$s DEFAULT %2$s); INSERT INTO w VALUES (0);
+                        ALTER TABLE w ADD added %1$s DEFAULT %2$s; SET TimeZone = 'UTC'""".formatted(types.getFirst(), value));
+                for (int index = 0; index < types.size(); index++) {
+                    servers.compareStatement("ana5", """
+                            ALTER TABLE w ALTER created TYPE %1$s, ALTER added TYPE %1$s;
+                            INSERT INTO w VALUES (%2$d1); INSERT INTO w VALUES (%2$d2, DEFAULT, DEFAULT)""".formatted(types.get(index), index));
+                    servers.compareStatement(
+                            "ana5",
+                            "SELECT id, created::text, added::text FROM w ORDER BY id -- %s DEFAULT %s"
+                                    .formatted(types.get(index), value));
+                }
+                servers.compareAction(
+                        "ana5",
+                        "COPY",
+                        connection -> getCopyApi(connection).copyIn("COPY w (id) FROM STDIN", new StringReader("99")));
+                servers.compareStatement("ana5", "UPDATE w SET created = DEFAULT WHERE id < 10");
+                servers.compareStatement(
+                        "ana5", "SELECT id, created::text, added::text FROM w ORDER BY id -- " + value);
+                servers.compareStatement("ana5", "DROP TABLE w");
+            }
+        }
+        servers.requireNoMismatch();
+    }
+
+    @Test
     void resultsKeepTheirTypesAndValues() throws Exception {
         servers.compareScript("""
                 ana: CREATE TABLE b AS SELECT n, n % 2 = 0 AS flag, n::int2 AS small, n / 7.0 AS quotient, (n / 4.0)::numeric(9,2) AS fixed, n * 1.50 AS product, n::numeric(30,4) AS wide, n / 3::float4 AS ratio, nullif(n % 5, 0)::text AS _source, md5(n::text) AS digest, md5(n::text)::uuid AS uid, 'x'::char(3) AS padded, date '2020-01-01' + n AS due, n * interval '1 hour' AS span, ARRAY[n, NULL] AS list, jsonb_build_object('n', n) AS document, '10.0.0.1'::inet AS address, NULL AS nothing FROM generate_series(1, 30000) n

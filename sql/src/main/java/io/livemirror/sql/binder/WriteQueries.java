@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Translates a write to {@code table} to the query that computes its effect. That of INSERT returns the new rows. The others return
  * the old row's id, the ordinal of the {@link ActionKind} and, except for DELETE, all columns of the new row.
  *
- * @param defaultExpressions by column id, the SQL of the defaults that are no constants
+ * @param defaultExpressions by column id, the SQL of the defaults
  */
 public record WriteQueries(TableSchema table, Map<Integer, String> defaultExpressions) {
     public static final int ROW_ID_INDEX = 0;
@@ -204,11 +204,7 @@ public record WriteQueries(TableSchema table, Map<Integer, String> defaultExpres
                 || (value instanceof ExpressionNode.ValueKeyword keyword
                         && keyword.keyword().equals(WriteStatement.DEFAULT_KEYWORD))) {
             String sql = defaultExpressions.get(column.id());
-            if (sql != null) {
-                return assignValue(SqlParser.parseDefault(sql), column);
-            }
-            String text = column.defaultText();
-            return assignValue(text == null ? NULL : new Constant(ConstantKind.STRING, text, 0), column);
+            return assignValue(sql == null ? NULL : SqlParser.parseDefault(sql), column);
         }
         return new ExpressionNode.AssignmentCast(value, column.type(), value.position());
     }

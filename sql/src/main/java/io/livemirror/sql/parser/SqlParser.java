@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -61,6 +62,22 @@ public final class SqlParser {
     /** Parses a stored column default. */
     public static ExpressionNode parseDefault(String sql) {
         return new SqlParser(sql).queries.getExpressionParser().parseExpression();
+    }
+
+    /** Returns {@code sql} with {@code mapper} applied to the value of each string constant. */
+    public static String replaceStrings(String sql, UnaryOperator<String> mapper) {
+        StringBuilder result = new StringBuilder();
+        int copiedLength = 0;
+        for (Token token : new Lexer(sql).readTokens()) {
+            if (token.kind() == Token.Kind.STRING) {
+                result.append(sql, copiedLength, token.start())
+                        .append(" '")
+                        .append(mapper.apply(token.text()).replace("'", "''"))
+                        .append('\'');
+                copiedLength = token.end();
+            }
+        }
+        return result.append(sql, copiedLength, sql.length()).toString().strip();
     }
 
     /** Parses a type name such as {@code character varying(20)}. */
