@@ -86,5 +86,6 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Watermark traffic and short queries](decisions/watermark-traffic.md)
 - [Workload generator and oracle](decisions/workload-generator.md)
 - [Writable tables are file lists in the catalog](decisions/writable-tables.md)
+- [The query history is a bounded log on each node](decisions/query-history.md)
 - [Full-size runs during the work on 0.5.0](decisions/runs-of-0.5.0.md)
 - [The connector runtime is written, but not applied](decisions/unmerged-connector-runtime.md)

@@ -56,6 +56,21 @@ export const TABLE_PAGES = {
       { title: "", getValue: createCancelButton },
     ],
   },
+  history: {
+    listRows: listSlowestQueries,
+    getKey: (query) => query.query_id,
+    isUnhealthy: (query) => query.sqlstate !== "00000",
+    columns: [
+      createTextColumn("Started", "started_at"),
+      createTextColumn("Role", "role_name"),
+      createNumberColumn("Duration", "duration_ms", formatDuration),
+      createNumberColumn("Queued", "queued_ms", formatDuration),
+      createNumberColumn("CPU", "cpu_ms", formatDuration),
+      createNumberColumn("Scanned rows", "scanned_row_count", formatCount),
+      createTextColumn("SQLSTATE", "sqlstate"),
+      createTextColumn("Slowest queries of the last 24 hours", "query", "wrapped code"),
+    ],
+  },
   pins: {
     listRows: () => queryStatus(`
       SELECT gateway_node_id, snapshot_id, process_id, usename, application_name, state, min(snapshot_timestamp) AS snapshot_timestamp,
@@ -75,6 +90,20 @@ export const TABLE_PAGES = {
 export async function refreshTablePage(pageName) {
   const page = TABLE_PAGES[pageName];
   updateChildren(document.querySelector(`[data-page=${pageName}]`), [createTable(page.columns, await page.listRows(), page)]);
+}
+
+const HISTORY_REFRESH_INTERVAL_MILLIS = 30_000;
+let cachedHistory = null;
+
+/** This reads the history files of every node, so it is repeated less often than the other pages' queries. */
+async function listSlowestQueries() {
+  if (cachedHistory === null || performance.now() > cachedHistory.expiryMillis) {
+    const rows = await queryStatus(`
+      SELECT * FROM system.query_history WHERE started_at > now() - interval '24 hours' AND query IS NOT NULL
+        AND application_name NOT IN ('${STATUS_APPLICATION_NAME}', 'warm-up') ORDER BY duration_ms DESC LIMIT 50`);
+    cachedHistory = { rows, expiryMillis: performance.now() + HISTORY_REFRESH_INTERVAL_MILLIS };
+  }
+  return cachedHistory.rows;
 }
 
 function createCancelButton(query) {

@@ -278,6 +278,15 @@ class ConsoleTest {
     }
 
     @Test
+    void historyShowsSlowQueries() throws Exception {
+        String sql = "SELECT pg_sleep(0.3), '%s'".formatted(MARKUP);
+        cluster.execute(sql);
+        openPage(2, "#history");
+        waitUntil(() -> assertThat(browser.listTexts("[data-page=history] td")).contains(sql));
+        assertNoInjectedElement();
+    }
+
+    @Test
     void eachResultHasItsOwnEndTime() throws IOException {
         openPage(1, "#sql");
         browser.evaluateScript("""

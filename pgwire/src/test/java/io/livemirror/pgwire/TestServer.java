@@ -28,6 +28,7 @@ import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.engine.LocalStorageEngine;
 import io.livemirror.system.NodeResources;
+import io.livemirror.system.QueryHistory;
 import io.livemirror.system.SqlEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -100,6 +101,7 @@ final class TestServer implements AutoCloseable {
                 resources,
                 connectors,
                 tableFiles,
+                addService(QueryHistory.open(directory.resolve("query-history"))),
                 Clock.SYSTEM,
                 false)));
         port = addListener(new PgwireOptions(ANY_PORT, null, false));

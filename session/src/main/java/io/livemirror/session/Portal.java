@@ -15,6 +15,11 @@ public final class Portal {
     boolean isHeld;
 
     boolean hasStarted;
+    boolean isSuspended;
+
+    /** That of a suspended execution. */
+    @Nullable
+    StatementTrace trace;
 
     @Nullable
     RowSource rows;
@@ -31,6 +36,10 @@ public final class Portal {
     }
 
     void close() {
+        if (trace != null) {
+            trace.recordSuccess();
+            trace = null;
+        }
         if (rows != null) {
             rows.close();
         }

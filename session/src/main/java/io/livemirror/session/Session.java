@@ -101,16 +101,24 @@ public final class Session implements AutoCloseable {
         for (int index = 0; index < statements.size(); index++) {
             StatementExecutor.Mode mode =
                     new StatementExecutor.Mode(true, statements.size() > 1, index == statements.size() - 1);
-            executeScriptStatement(statements.get(index), maxRowCount, mode);
+            StatementTrace trace = new StatementTrace(state, statements.get(index));
+            try {
+                executeScriptStatement(statements.get(index), maxRowCount, mode, trace);
+            } catch (RuntimeException | Error e) {
+                trace.recordFailure(e);
+                throw e;
+            }
+            trace.recordSuccess();
         }
         synchronize();
     }
 
     /** Prepares a query again if another session's DDL changes its columns before it starts and sends anything. */
-    private void executeScriptStatement(ParsedStatement parsed, long maxRowCount, StatementExecutor.Mode mode) {
+    private void executeScriptStatement(
+            ParsedStatement parsed, long maxRowCount, StatementExecutor.Mode mode, StatementTrace trace) {
         while (true) {
             long catalogVersion = transaction.getQueryCatalog().version();
-            PreparedStatement statement = prepareParsed(parsed, List.of());
+            PreparedStatement statement = prepareParsed(parsed, List.of(), trace);
             if (!statement.parameterTypes().isEmpty()) {
                 throw new LivemirrorException(
                         SqlState.UNDEFINED_PARAMETER,
@@ -118,7 +126,7 @@ public final class Session implements AutoCloseable {
             }
             Portal portal = new Portal(statement, List.of(), executor.createScriptFormat(statement));
             try {
-                runPortal(portal, maxRowCount, mode);
+                runPortal(portal, maxRowCount, mode, trace);
                 return;
             } catch (ChangedResultTypeException e) {
                 boolean isQuery = parsed.statement() instanceof Statement.Select
@@ -139,9 +147,16 @@ public final class Session implements AutoCloseable {
             throw new LivemirrorException(
                     SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        return statements.isEmpty()
-                ? new PreparedStatement(null, declaredTypes, declaredTypes, null)
-                : prepareParsed(statements.getFirst(), declaredTypes);
+        if (statements.isEmpty()) {
+            return new PreparedStatement(null, declaredTypes, declaredTypes, null);
+        }
+        StatementTrace trace = new StatementTrace(state, statements.getFirst());
+        try {
+            return prepareParsed(statements.getFirst(), declaredTypes, trace);
+        } catch (RuntimeException | Error e) {
+            trace.recordFailure(e);
+            throw e;
+        }
     }
 
     /** Returns the enum or array of enums with {@code oid}, or the unknown type, which takes its definition from the context. */
@@ -161,7 +176,7 @@ public final class Session implements AutoCloseable {
         try {
             return executor.getPreparedStatement(name);
         } finally {
-            finishStatement();
+            finishStatement(new StatementTrace(state, parsed));
         }
     }
 
@@ -186,14 +201,34 @@ public final class Session implements AutoCloseable {
 
     /** Starts or continues a portal, and suspends it after {@code maxRowCount} rows. */
     public void executePortal(String name, long maxRowCount) {
-        runPortal(state.objects.getPortal(name), maxRowCount, new StatementExecutor.Mode(false, false, false));
+        Portal portal = state.objects.getPortal(name);
+        StatementTrace trace =
+                portal.trace != null ? portal.trace : new StatementTrace(state, portal.statement.parsed());
+        portal.trace = null;
+        try {
+            runPortal(portal, maxRowCount, new StatementExecutor.Mode(false, false, false), trace);
+        } catch (RuntimeException | Error e) {
+            trace.recordFailure(e);
+            throw e;
+        }
+        if (portal.isSuspended) {
+            portal.trace = trace;
+        } else if (portal.statement.parsed() != null) {
+            trace.recordSuccess();
+        }
         transaction.interruptDefinitions();
     }
 
     /** Commits the implicit transaction, if there is one. */
     public void synchronize() {
         if (transaction.getStatus() == Transaction.Status.IMPLICIT) {
-            transaction.commit();
+            try {
+                transaction.commit();
+            } catch (RuntimeException e) {
+                // The transaction's statements are in the history as successful.
+                new StatementTrace(state, SqlParser.parseScript("COMMIT").getFirst()).recordFailure(e);
+                throw e;
+            }
         }
     }
 
@@ -214,17 +249,23 @@ public final class Session implements AutoCloseable {
     }
 
     private List<ParsedStatement> parseScript(String sql) {
-        state.memory.reservePlanning(sql);
-        return SqlParser.parseScript(sql);
+        try {
+            state.memory.reservePlanning(sql);
+            return SqlParser.parseScript(sql);
+        } catch (RuntimeException e) {
+            new StatementTrace(state, null).recordFailure(e);
+            throw e;
+        }
     }
 
-    private PreparedStatement prepareParsed(ParsedStatement parsed, List<DataType> declaredTypes) {
+    private PreparedStatement prepareParsed(
+            ParsedStatement parsed, List<DataType> declaredTypes, StatementTrace trace) {
         requireUsableTransaction(parsed.statement());
         startStatement(parsed);
         try {
             return executor.describeStatement(parsed, declaredTypes);
         } finally {
-            finishStatement();
+            finishStatement(trace);
         }
     }
 
@@ -232,12 +273,12 @@ public final class Session implements AutoCloseable {
         state.activity.startStatement(formatPublicText(parsed), state.settings.getValue(Settings.STATEMENT_TIMEOUT));
     }
 
-    private void finishStatement() {
-        state.activity.finishStatement();
+    private void finishStatement(StatementTrace trace) {
+        state.activity.finishStatement(trace);
         state.memory.budget.restoreUsage(ThreadBudget.Usage.NONE);
     }
 
-    private void runPortal(Portal portal, long maxRowCount, StatementExecutor.Mode mode) {
+    private void runPortal(Portal portal, long maxRowCount, StatementExecutor.Mode mode, StatementTrace trace) {
         ParsedStatement parsed = portal.statement.parsed();
         if (parsed == null) {
             state.receiver.onEmptyQuery();
@@ -255,7 +296,7 @@ public final class Session implements AutoCloseable {
             }
             state.memory.resizeRetainedBytes(measureRetainedBytes());
         } finally {
-            finishStatement();
+            finishStatement(trace);
         }
     }
 
@@ -276,7 +317,7 @@ public final class Session implements AutoCloseable {
     }
 
     /** Returns the text for system tables, which never show a statement that can contain a password. */
-    private static String formatPublicText(ParsedStatement parsed) {
+    static String formatPublicText(ParsedStatement parsed) {
         return switch (parsed.statement()) {
             case DefinitionStatement.CreateSource create -> "CREATE SOURCE " + create.name();
             case DefinitionStatement.SetSourceConnection alter -> "ALTER SOURCE " + alter.name() + " CONNECTION";

@@ -5,6 +5,7 @@ import io.livemirror.cluster.query.QueryResult;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
+import io.livemirror.execution.scheduler.QueryUsage;
 import io.livemirror.system.SessionStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class SessionActivity {
     private long startNanos;
     private @Nullable Long snapshotMicros;
     private @Nullable QueryResult query;
+    private QueryUsage usage = QueryUsage.NONE;
     private volatile @Nullable LivemirrorException cancellation;
 
     SessionActivity(
@@ -72,6 +74,10 @@ public final class SessionActivity {
         return roleName;
     }
 
+    String getClientAddress() {
+        return clientAddress;
+    }
+
     int getRoleId() {
         return roleId;
     }
@@ -90,7 +96,10 @@ public final class SessionActivity {
         deadlineNanos = timeoutMicros == 0 ? NO_DEADLINE : startNanos + timeoutMicros * 1000;
     }
 
-    synchronized void finishStatement() {
+    synchronized void finishStatement(StatementTrace trace) {
+        collectUsage();
+        trace.addPhase(startMicros, getRunningNanos(), snapshotMicros, usage);
+        usage = QueryUsage.NONE;
         isRunning = false;
         deadlineNanos = NO_DEADLINE;
         query = null;
@@ -113,7 +122,14 @@ public final class SessionActivity {
     /** Makes {@code result} the query that a cancellation stops, and fails if one has already arrived. */
     synchronized void attachQuery(QueryResult result) {
         throwIfCancelled();
+        collectUsage();
         query = result;
+    }
+
+    private void collectUsage() {
+        if (query != null) {
+            usage = usage.addUsage(query.takeUsage());
+        }
     }
 
     void throwIfCancelled() {
@@ -150,7 +166,7 @@ public final class SessionActivity {
                 snapshotMicros);
     }
 
-    private static String truncateText(String text) {
+    static String truncateText(String text) {
         if (text.length() <= MAX_REPORTED_TEXT_LENGTH) {
             return text;
         }

@@ -16,6 +16,7 @@ import io.livemirror.sql.planner.CachingQueryPlanner;
 import io.livemirror.sql.planner.QueryPlanner;
 import io.livemirror.system.ClusterStatistics;
 import io.livemirror.system.NodeReporter;
+import io.livemirror.system.QueryHistory;
 import io.livemirror.system.SessionSignal;
 import io.livemirror.system.SourceReadiness;
 import io.livemirror.system.SqlEnvironment;
@@ -104,6 +105,10 @@ public final class SqlService implements AutoCloseable {
 
     public QueryMetrics getMetrics() {
         return metrics;
+    }
+
+    public QueryHistory getHistory() {
+        return environment.history();
     }
 
     public int getSessionCount() {

@@ -129,7 +129,8 @@ final class StatementExecutor {
         }
         RowFormat currentFormat = new RowFormat(format.columns(), format.isBinary(), state.getTimeZone());
         long rowCount = transferRows(rows, maxRowCount, batch -> state.receiver.onRows(currentFormat, batch));
-        if (rowCount == maxRowCount) {
+        portal.isSuspended = rowCount == maxRowCount;
+        if (portal.isSuspended) {
             state.receiver.onSuspension();
             return;
         }

@@ -31,7 +31,15 @@ public final class NodeReporter {
                 topic == Topic.STORES ? environment.connectors().listLocalStatuses() : List.of(),
                 topic == Topic.SESSIONS ? sessions.listSessions() : List.of(),
                 topic == Topic.PINS ? environment.gateway().listPins() : List.of(),
-                request.signal() == null ? null : sessions.applySignal(request.signal()));
+                request.signal() == null ? null : sessions.applySignal(request.signal()),
+                topic == Topic.HISTORY ? readHistory(request.segment()) : null);
+    }
+
+    private StatusMessage.HistoryReport readHistory(QueryHistory.@Nullable Segment segment) {
+        return segment == null
+                ? new StatusMessage.HistoryReport(environment.history().listSegments(), new byte[0])
+                : new StatusMessage.HistoryReport(
+                        List.of(), environment.history().readSegment(segment));
     }
 
     private Map<Integer, List<TableStatistics>> listTables(Request request) {

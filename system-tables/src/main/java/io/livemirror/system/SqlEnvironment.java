@@ -24,5 +24,6 @@ public record SqlEnvironment(
         NodeResources resources,
         ConnectorHost connectors,
         TableFileStore tableFiles,
+        QueryHistory history,
         Clock clock,
         boolean requiresPassword) {}

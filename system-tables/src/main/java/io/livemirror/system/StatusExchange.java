@@ -3,7 +3,10 @@ package io.livemirror.system;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
@@ -16,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -88,6 +92,30 @@ public final class StatusExchange {
     SortedMap<Integer, Report> collectSourceReports() {
         return collectReports(
                 catalogService.getCatalog().nodes().keySet(), new Request(Topic.STORES, null, null, true));
+    }
+
+    /** Returns the segments by node id. Below feature level 3 it asks only this node. */
+    Map<Integer, List<QueryHistory.Segment>> listHistorySegments() {
+        Catalog catalog = catalogService.getCatalog();
+        Map<Integer, List<QueryHistory.Segment>> segments = new TreeMap<>();
+        collectReports(
+                        catalog.features().hasLevel3() ? catalog.nodes().keySet() : List.of(transport.getLocalNodeId()),
+                        new Request(Topic.HISTORY, null, null, false))
+                .forEach((nodeId, report) -> segments.put(
+                        nodeId, Objects.requireNonNull(report.history()).segments()));
+        return segments;
+    }
+
+    byte[] readHistorySegment(int nodeId, QueryHistory.Segment segment) {
+        Report report = collectReports(List.of(nodeId), new Request(Topic.HISTORY, null, null, false, segment))
+                .get(nodeId);
+        if (report == null || report.history() == null) {
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "node %d stopped answering after a part of its query history; run the statement again"
+                            .formatted(nodeId));
+        }
+        return report.history().content();
     }
 
     int getTableCount() {

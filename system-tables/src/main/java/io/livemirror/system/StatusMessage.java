@@ -17,14 +17,28 @@ record StatusMessage(
         STORES,
         SESSIONS,
         PINS,
-        SIGNAL
+        SIGNAL,
+        /** Needs feature level 3. */
+        HISTORY
     }
 
     record Request(
             Topic topic,
             @Nullable SessionSignal signal,
             @Nullable Set<Integer> tableIds,
-            boolean omitsReadyTables) {}
+            boolean omitsReadyTables,
+            QueryHistory.@Nullable Segment segment) {
+        Request(
+                Topic topic,
+                @Nullable SessionSignal signal,
+                @Nullable Set<Integer> tableIds,
+                boolean omitsReadyTables) {
+            this(topic, signal, tableIds, omitsReadyTables, null);
+        }
+    }
+
+    /** The content of the requested segment, or the list of all segments if the request names none. */
+    record HistoryReport(List<QueryHistory.Segment> segments, byte[] content) {}
 
     /** One node's answer. Only the components of the request's topic are filled. */
     record Report(
@@ -33,7 +47,8 @@ record StatusMessage(
             List<ConnectorStatus> connectors,
             List<SessionStatus> sessions,
             List<PinStatus> pins,
-            SessionSignal.@Nullable Result signalResult) {}
+            SessionSignal.@Nullable Result signalResult,
+            @Nullable HistoryReport history) {}
 
     /** A node's process. {@code anonymousMemoryBytes} is null where the operating system does not report it. */
     record NodeHealth(

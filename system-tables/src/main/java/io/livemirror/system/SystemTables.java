@@ -46,6 +46,11 @@ public final class SystemTables {
 
     /** Blocks for the other nodes, and returns the rows that {@code role} may see. */
     public List<Batch> readTable(String qualifiedName, Catalog catalog, RoleDefinition role) {
+        VirtualRelation relation =
+                Objects.requireNonNull(RELATIONS.getOrDefault(qualifiedName, PgCatalog.RELATIONS.get(qualifiedName)));
+        if (qualifiedName.equals("system.query_history")) {
+            return new HistoryRows(exchange, relation, role);
+        }
         List<VirtualRow> rows = switch (qualifiedName) {
             case "system.sources" -> {
                 // The reports must include each load that began before these watermarks.
@@ -66,8 +71,7 @@ public final class SystemTables {
                 streamSessions().map(session -> describeActivity(session, role)).toList();
             default -> throw new IllegalArgumentException("qualifiedName=" + qualifiedName + " is not a system table");
         };
-        VirtualRelation relation = RELATIONS.getOrDefault(qualifiedName, PgCatalog.RELATIONS.get(qualifiedName));
-        return Objects.requireNonNull(relation).createBatches(rows);
+        return relation.createBatches(rows);
     }
 
     private static List<VirtualRow> listReferenceTables(Catalog catalog) {

@@ -79,7 +79,9 @@ final class GatewayQuery {
     void start(Runnable completionListener) {
         task.start(() -> {
             try {
-                result.finishRows(executeQuery());
+                PlanStatistics statistics = executeQuery();
+                task.recordCpuTime();
+                result.finishRows(statistics);
             } catch (RuntimeException | Error e) {
                 LivemirrorException error = QueryTask.convertFailure(e);
                 if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
@@ -232,7 +234,12 @@ final class GatewayQuery {
                 task::getCostNanos,
                 task::signalWaiters);
         boolean mustWait = !permit.isGranted();
-        task.waitUntil(permit::isGranted);
+        long startNanos = mustWait ? System.nanoTime() : 0;
+        try {
+            task.waitUntil(permit::isGranted);
+        } finally {
+            task.recordQueuedTime(mustWait ? System.nanoTime() - startNanos : 0);
+        }
         return mustWait;
     }
 

@@ -507,6 +507,7 @@ final class GatherExecution {
         }
         if (tag == MessageType.COST_TAG) {
             runtime.task().recordRemoteCost(content.getLong());
+            runtime.task().recordScannedRows(content.hasRemaining() ? content.getLong() : 0);
             return;
         }
         if (tag == MessageType.ROW_SLICE_TAG) {

@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.scheduler.QueryUsage;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,11 @@ record LeasedResult(QueryResult rows, Runnable leaseConfirmation) implements Que
     @Override
     public PlanStatistics getStatistics() {
         return rows.getStatistics();
+    }
+
+    @Override
+    public QueryUsage takeUsage() {
+        return rows.takeUsage();
     }
 
     @Override

@@ -47,7 +47,7 @@ enum MessageType implements WireConstant {
     static final int HEADER_BYTES = 1 + Long.BYTES;
     static final int UNORDERED_BATCH_TAG = -1;
     static final int COUNTERS_TAG = -2;
-    /** The CPU time of the fragment, in nanoseconds. */
+    /** The CPU time of the fragment, in nanoseconds, and its scanned rows. Release 0.4.0 neither sends nor reads the latter. */
     static final int COST_TAG = -3;
     /** The tag of a long row's batch, a number for the row, the length of the batch, and its next bytes. */
     static final int ROW_SLICE_TAG = -4;

@@ -3,6 +3,7 @@ package io.livemirror.cluster.query;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.scheduler.QueryUsage;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ public interface QueryResult extends AutoCloseable {
 
     /** Returns the counters of an analyzed query, after {@link #readBatch} has returned null. */
     PlanStatistics getStatistics();
+
+    /** Returns the usage since the previous call. */
+    QueryUsage takeUsage();
 
     /** Stops the query and makes the blocking methods throw {@code cause}. Any thread may call it. */
     void cancel(LivemirrorException cause);

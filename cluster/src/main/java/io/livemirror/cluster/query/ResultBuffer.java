@@ -7,6 +7,7 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.execution.scheduler.QueryUsage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class ResultBuffer implements QueryResult {
     private volatile long queuedBytes;
     private volatile long capacityBytes = QueryTask.MIN_STREAM_BUFFER_BYTES;
     private long addedBytes;
+    private QueryUsage takenUsage = QueryUsage.NONE;
     private boolean hasOutput;
     private boolean isFinished;
     private @Nullable LivemirrorException failure;
@@ -123,6 +125,13 @@ final class ResultBuffer implements QueryResult {
     @Override
     public synchronized PlanStatistics getStatistics() {
         return statistics;
+    }
+
+    @Override
+    public synchronized QueryUsage takeUsage() {
+        QueryUsage previous = takenUsage;
+        takenUsage = task.getUsage();
+        return takenUsage.subtractUsage(previous);
     }
 
     @Override

@@ -85,10 +85,13 @@ final class ResultSender {
                             .put(ENTRY_HEADER_BYTES, content)
                             .array());
         }
+        task.recordCpuTime();
         addEntry(
                 MessageType.COST_TAG,
-                ByteBuffer.allocate(ENTRY_HEADER_BYTES + Long.BYTES)
-                        .putLong(ENTRY_HEADER_BYTES, task.getCostNanos())
+                ByteBuffer.allocate(ENTRY_HEADER_BYTES + 2 * Long.BYTES)
+                        .position(ENTRY_HEADER_BYTES)
+                        .putLong(task.getCostNanos())
+                        .putLong(task.getUsage().scannedRowCount())
                         .array());
         sendMessage(true);
     }

@@ -11,6 +11,7 @@ import io.livemirror.execution.operator.SplittingSink;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.scheduler.LoopWorker;
+import io.livemirror.execution.scheduler.QueryUsage;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
@@ -105,6 +106,9 @@ public final class NodeContext implements OperatorContext, CacheRefresh.Schedule
 
     @Override
     public void addCounter(String name, long amount) {
+        if (name.equals(QueryUsage.SCANNED_ROWS_COUNTER)) {
+            runtime.task().recordScannedRows(amount);
+        }
         PlanCounters counters = runtime.counters();
         if (counters != null) {
             counters.addCounter(node, name, amount);

@@ -58,6 +58,9 @@ public final class QueryTask {
     private final boolean hasFreshnessLimit;
     private final AtomicLong runNanos = new AtomicLong();
     private final AtomicLong remoteCostNanos = new AtomicLong();
+    private final AtomicLong remoteCpuNanos = new AtomicLong();
+    private final AtomicLong scannedRowCount = new AtomicLong();
+    private volatile long queuedNanos;
     /** The threads that run the task's body or help with its loops. */
     final AtomicInteger threadCount = new AtomicInteger();
 
@@ -283,6 +286,34 @@ public final class QueryTask {
 
     public void recordRemoteCost(long costNanos) {
         remoteCostNanos.accumulateAndGet(costNanos, Math::max);
+        remoteCpuNanos.addAndGet(costNanos);
+    }
+
+    public void recordScannedRows(long rowCount) {
+        scannedRowCount.addAndGet(rowCount);
+    }
+
+    public void recordQueuedTime(long nanos) {
+        queuedNanos = nanos;
+    }
+
+    /** Accounts for the calling thread's CPU time, which would otherwise be added only after the last row has been read. */
+    public void recordCpuTime() {
+        if (Thread.currentThread() instanceof QueryThread thread) {
+            runNanos.addAndGet(thread.takeCpuNanos(System.nanoTime()));
+        }
+    }
+
+    /** Includes the remote fragments that have completed. Thread-safe. */
+    public QueryUsage getUsage() {
+        return new QueryUsage(queuedNanos, runNanos.get() + remoteCpuNanos.get(), scannedRowCount.get());
+    }
+
+    /** Like {@link #callBlocking}, for code that does not know its task. */
+    public static <T> T callBlockingInCurrentTask(Supplier<T> blockingCall) {
+        return Thread.currentThread() instanceof QueryThread thread && thread.currentTask != null
+                ? thread.currentTask.callBlocking(blockingCall)
+                : blockingCall.get();
     }
 
     /** Makes the threads in {@link #waitUntil} check their conditions again. */

@@ -57,6 +57,11 @@ final class ClientConnection {
             } catch (LivemirrorException error) {
                 boolean isWrongPassword = error.getSqlState() == SqlState.INVALID_PASSWORD;
                 if (isWrongPassword || error.getSqlState() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION) {
+                    service.getHistory()
+                            .addRefusedLogin(
+                                    startup.findRequestedRole(),
+                                    tcpSocket.getInetAddress().getHostAddress(),
+                                    error.getSqlState());
                     // The role's name is not logged, because it can be a mistyped password.
                     LOGGER.info(
                             "Refused a SQL connection from {}: {}",

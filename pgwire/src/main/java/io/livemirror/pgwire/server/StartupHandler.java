@@ -37,6 +37,7 @@ final class StartupHandler {
     private final SqlService service;
     private final PgwireOptions options;
     private ClientSocket socket;
+    private @Nullable RoleDefinition requestedRole;
 
     StartupHandler(ClientSocket socket, SqlService service, PgwireOptions options) {
         this.socket = socket;
@@ -47,6 +48,11 @@ final class StartupHandler {
     /** Returns the socket, which is another object once TLS has started. */
     ClientSocket getSocket() {
         return socket;
+    }
+
+    @Nullable
+    RoleDefinition findRequestedRole() {
+        return requestedRole;
     }
 
     /** Returns null if the connection only carried a cancel request. */
@@ -121,6 +127,7 @@ final class StartupHandler {
     private RoleDefinition authenticateRole(String roleName) throws IOException {
         Catalog catalog = service.getCatalog();
         RoleDefinition role = catalog.findRole(roleName);
+        requestedRole = role;
         if (options.requiresPassword() || (role != null && role.scramVerifier() != null)) {
             verifyPassword(roleName, ScramVerifier.forRole(catalog, roleName));
         }

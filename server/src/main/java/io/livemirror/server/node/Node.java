@@ -28,6 +28,7 @@ import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.cluster.source.host.SourceNode;
 import io.livemirror.cluster.workspace.TableFileCollector;
 import io.livemirror.cluster.workspace.TableFileStore;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.libc.ThreadPriority;
@@ -60,6 +61,7 @@ import io.livemirror.storage.engine.LocalStorageEngine;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.MetadataBudget;
 import io.livemirror.system.NodeResources;
+import io.livemirror.system.QueryHistory;
 import io.livemirror.system.SqlEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -196,6 +198,7 @@ final class Node {
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         TableFileStore tableFiles =
                 addService(new TableFileStore(config.node().id(), objectStore, storage.getBufferPool()));
+        QueryHistory history = addService(QueryHistory.open(directory.resolve("query-history")));
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs,
                 propagator,
@@ -205,6 +208,7 @@ final class Node {
                 resources,
                 connectors,
                 tableFiles,
+                history,
                 Clock.SYSTEM,
                 security != null)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
@@ -332,7 +336,10 @@ final class Node {
             NodeMetrics metrics)
             throws IOException {
         NodeDefinition node = config.node();
-        Authenticator authenticator = new Authenticator(catalogs, security != null);
+        Authenticator authenticator = new Authenticator(
+                catalogs::getCatalog,
+                security != null,
+                (role, client) -> sql.getHistory().addRefusedLogin(role, client, SqlState.INVALID_PASSWORD));
         addService(new IngestServer(
                 config.createListenAddress(node.ingestPort()),
                 createTls(SecurityDirectory::createListenerTls),

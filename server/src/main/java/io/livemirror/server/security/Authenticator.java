@@ -7,6 +7,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.ScramExchange;
 import io.livemirror.definition.security.ScramVerifier;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class Authenticator {
 
     private final Supplier<Catalog> catalogs;
     private final boolean requiresPassword;
+    private final BiConsumer<@Nullable RoleDefinition, String> refusalListener;
 
     /** Creates an authenticator that, unless {@code requiresPassword}, also admits roles that have no password. */
     public Authenticator(CatalogService catalogs, boolean requiresPassword) {
@@ -26,6 +28,15 @@ public final class Authenticator {
     }
 
     public Authenticator(Supplier<Catalog> catalogs, boolean requiresPassword) {
+        this(catalogs, requiresPassword, (_, _) -> {});
+    }
+
+    /** {@code refusalListener} receives the role, if it exists, and the client of each failed login. */
+    public Authenticator(
+            Supplier<Catalog> catalogs,
+            boolean requiresPassword,
+            BiConsumer<@Nullable RoleDefinition, String> refusalListener) {
+        this.refusalListener = refusalListener;
         this.catalogs = catalogs;
         this.requiresPassword = requiresPassword;
     }
@@ -64,6 +75,7 @@ public final class Authenticator {
                 || passwordCheck.test(ScramVerifier.forRole(catalog, user));
         if (role == null || !role.canLogin() || !isAdmitted) {
             if (client != null) {
+                refusalListener.accept(role, client);
                 // An unknown name is not logged, because it can be a mistyped password.
                 LOGGER.info(
                         "Refused {}: password authentication failed for {}",

@@ -80,6 +80,18 @@ public final class SqlParser {
         return result.append(sql, copiedLength, sql.length()).toString().strip();
     }
 
+    /** Returns {@code sql} without its comments and the values of its string constants. */
+    public static String redactStrings(String sql) {
+        StringBuilder result = new StringBuilder();
+        int previousEnd = 0;
+        for (Token token : new Lexer(sql).readTokens()) {
+            result.append(token.start() > previousEnd ? " " : "")
+                    .append(token.kind() == Token.Kind.STRING ? "'***'" : sql.substring(token.start(), token.end()));
+            previousEnd = token.end();
+        }
+        return result.toString();
+    }
+
     /** Parses a type name such as {@code character varying(20)}. */
     public static TypeName parseTypeName(String text) {
         TokenStream tokens = new SqlParser(text).tokens;

@@ -97,7 +97,7 @@ public final class VirtualRelation {
         return batches;
     }
 
-    private Batch createBatch(List<VirtualRow> rows) {
+    public Batch createBatch(List<VirtualRow> rows) {
         for (VirtualRow row : rows) {
             if (!columnNames.containsAll(row.getColumnNames())) {
                 throw new IllegalArgumentException(table.name() + " lacks one of the columns " + row.getColumnNames());

@@ -1,0 +1,81 @@
+package io.livemirror.session;
+
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.setting.Settings;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.execution.scheduler.QueryUsage;
+import io.livemirror.sql.ast.DefinitionStatement;
+import io.livemirror.sql.ast.ParsedStatement;
+import io.livemirror.sql.ast.WriteStatement;
+import io.livemirror.sql.parser.SqlParser;
+import io.livemirror.system.HistoryEntry;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history entry of a statement that has not ended. It sums the phases in which the session works on the statement, and so leaves out the
+ * time for which a client keeps its portal suspended.
+ */
+final class StatementTrace {
+    private final SessionState state;
+    private final HistoryEntry.Kind kind;
+    private final String text;
+    private long startMicros;
+    private long durationNanos;
+    private long snapshotMicros = HistoryEntry.NO_SNAPSHOT;
+    private QueryUsage usage = QueryUsage.NONE;
+
+    /** {@code parsed} is null if there is no valid statement. Such a text can have a password anywhere, so it is not stored. */
+    StatementTrace(SessionState state, @Nullable ParsedStatement parsed) {
+        this.state = state;
+        kind = parsed != null
+                        && (parsed.statement() instanceof DefinitionStatement
+                                || parsed.statement() instanceof WriteStatement.CreateTableAs)
+                ? HistoryEntry.Kind.DEFINITION
+                : HistoryEntry.Kind.STATEMENT;
+        text = parsed == null
+                ? ""
+                : SessionActivity.truncateText(
+                        Session.formatPublicText(parsed).equals(parsed.text())
+                                ? parsed.text()
+                                : SqlParser.redactStrings(parsed.text()));
+    }
+
+    void addPhase(long phaseStartMicros, long phaseNanos, @Nullable Long phaseSnapshotMicros, QueryUsage phaseUsage) {
+        startMicros = startMicros == 0 ? phaseStartMicros : startMicros;
+        durationNanos += phaseNanos;
+        snapshotMicros = phaseSnapshotMicros == null ? snapshotMicros : phaseSnapshotMicros;
+        usage = usage.addUsage(phaseUsage);
+    }
+
+    void recordSuccess() {
+        recordEntry(HistoryEntry.SUCCESS_STATE);
+    }
+
+    void recordFailure(Throwable failure) {
+        recordEntry((failure instanceof UncheckedIOException
+                        ? SqlState.CONNECTION_FAILURE
+                        : QueryTask.convertFailure(failure).getSqlState())
+                .getCode());
+    }
+
+    private void recordEntry(String sqlState) {
+        SessionActivity activity = state.activity;
+        state.service
+                .environment
+                .history()
+                .addEntry(new HistoryEntry(
+                        kind,
+                        activity.getProcessId(),
+                        activity.getRoleId(),
+                        activity.getRoleName(),
+                        SessionActivity.truncateText(state.settings.getValue(Settings.APPLICATION_NAME)),
+                        activity.getClientAddress(),
+                        text,
+                        startMicros == 0 ? state.service.environment.clock().getWallMicros() : startMicros,
+                        durationNanos,
+                        snapshotMicros,
+                        usage,
+                        sqlState));
+    }
+}
