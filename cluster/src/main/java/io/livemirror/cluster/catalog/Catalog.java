@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param access null while it has its initial value, as it has below feature level 3
  * @param workspaces null while it is empty, as it is below feature level 3
  * @param reusedNames null if it is empty, as it is below feature level 3 and without a pushed source
+ * @param indexes those of the mirrored tables; none below feature level 3
  */
 public record Catalog(
         long version,
@@ -39,7 +40,8 @@ public record Catalog(
         BindingRegistry bindings,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccessControl access,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Workspaces workspaces,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReusedNames reusedNames) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReusedNames reusedNames,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SecondaryIndex> indexes) {
     /** The name of the database and of its first administrator. */
     public static final String DEFAULT_NAME = "livemirror";
 
@@ -58,6 +60,7 @@ public record Catalog(
         roles = copyMap(roles);
         nodes = copyMap(nodes);
         bindings = Objects.requireNonNullElse(bindings, BindingRegistry.EMPTY);
+        indexes = indexes == null ? List.of() : List.copyOf(indexes);
     }
 
     /** Returns version 1 of a new cluster, with the default schema and an administrator that has no password. */
@@ -80,7 +83,8 @@ public record Catalog(
                 BindingRegistry.EMPTY,
                 null,
                 null,
-                null);
+                null,
+                List.of());
     }
 
     /** Returns how many nodes should hold each source's log, if the cluster has that many. */
@@ -99,6 +103,17 @@ public record Catalog(
         TableDefinition table = tables.get(tableId);
         WritableTable writable = getWorkspaces().tables().get(tableId);
         return table != null ? table.schema() : writable != null ? writable.getSchema() : null;
+    }
+
+    /** Returns the indexes of a mirrored or a writable table, without its primary key. */
+    public List<WritableTable.Index> listIndexes(int tableId) {
+        WritableTable writable = getWorkspaces().tables().get(tableId);
+        return writable != null
+                ? writable.indexes()
+                : indexes.stream()
+                        .filter(index -> index.tableId() == tableId)
+                        .map(index -> new WritableTable.Index(index.name(), index.columnIds(), false))
+                        .toList();
     }
 
     public Workspaces getWorkspaces() {

@@ -61,6 +61,7 @@ public record CatalogComparison(Catalog known, Catalog stored) {
         for (SourceDefinition source : catalog.sources().values()) {
             objects.put("source \"" + source.name() + '"', source.withPlacement(NO_PLACEMENT));
         }
+        catalog.indexes().forEach(index -> objects.put("index \"" + index.name() + '"', index));
         catalog.roles().values().forEach(role -> objects.put("role \"" + role.name() + '"', role));
         catalog.schemaNames().forEach(name -> objects.put("schema \"" + name + '"', name));
         objects.put("the list of memberships, owners and schema privileges", catalog.getAccess());

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the catalog version that follows another. A put adds a definition or replaces the one with its id. */
@@ -18,6 +19,7 @@ public final class CatalogEditor {
     private final SortedMap<Integer, ViewDefinition> views;
     private final SortedMap<Integer, RoleDefinition> roles;
     private final SortedMap<Integer, NodeDefinition> nodes;
+    private final List<SecondaryIndex> indexes;
     private ClusterIdentity identity;
     private BindingRegistry bindings;
     private AccessControl access;
@@ -35,6 +37,7 @@ public final class CatalogEditor {
         views = new TreeMap<>(base.views());
         roles = new TreeMap<>(base.roles());
         nodes = new TreeMap<>(base.nodes());
+        indexes = new ArrayList<>(base.indexes());
         identity = base.identity();
         bindings = base.bindings();
         access = base.getAccess();
@@ -90,6 +93,26 @@ public final class CatalogEditor {
         updateReusedNames(names -> names.withTable(previous, table));
         if (previous == null) {
             initializeRights(table.schema().id(), table.schema().schemaName(), AccessControl.SUPERUSERS_ID, false);
+        } else {
+            List<SecondaryIndex> followed = indexes.stream()
+                    .flatMap(index -> Stream.ofNullable(
+                            index.tableId() == previous.schema().id()
+                                    ? index.followTable(previous.schema(), table.schema())
+                                    : index))
+                    .toList();
+            indexes.clear();
+            indexes.addAll(followed);
+        }
+    }
+
+    /** Replaces the indexes of a mirrored or a writable table. */
+    public void setIndexes(int tableId, List<WritableTable.Index> tableIndexes) {
+        WritableTable writable = workspaces.tables().get(tableId);
+        if (writable != null) {
+            putWritableTable(writable.withIndexes(tableIndexes));
+        } else {
+            indexes.removeIf(index -> index.tableId() == tableId);
+            tableIndexes.forEach(index -> indexes.add(new SecondaryIndex(index.name(), tableId, index.columnIds())));
         }
     }
 
@@ -232,6 +255,9 @@ public final class CatalogEditor {
                 bindings,
                 access.equals(AccessControl.INITIAL) ? null : access,
                 workspaces.equals(Workspaces.EMPTY) ? null : workspaces,
-                retainedNames.equals(ReusedNames.EMPTY) ? null : retainedNames);
+                retainedNames.equals(ReusedNames.EMPTY) ? null : retainedNames,
+                indexes.stream()
+                        .filter(index -> tables.containsKey(index.tableId()))
+                        .toList());
     }
 }

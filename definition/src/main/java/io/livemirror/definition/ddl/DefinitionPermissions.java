@@ -7,6 +7,7 @@ import io.livemirror.cluster.catalog.RoleRights;
 import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.relation.SearchPath;
@@ -139,8 +140,8 @@ final class DefinitionPermissions {
     }
 
     private void requireIndexOwnership(QualifiedName name) {
-        WritableTable table = IndexStatements.findIndexedTable(catalog, searchPath, name);
-        if (table != null && !rights.ownsRelation(table.getSchema().id())) {
+        TableSchema table = IndexStatements.findIndexedTable(catalog, searchPath, name);
+        if (table != null && !rights.ownsRelation(table.id())) {
             throw createOwnerDenial("index " + name.name());
         }
     }

@@ -2,6 +2,8 @@ package io.livemirror.definition.ddl;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.SecondaryIndex;
+import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -9,34 +11,60 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.sql.ast.DefinitionStatement.CreateIndex;
 import io.livemirror.sql.ast.QualifiedName;
+import io.livemirror.sql.relation.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** CREATE INDEX and DROP INDEX on writable tables. The session checks the existing rows against a new unique index. */
+/** CREATE INDEX and DROP INDEX. The session checks the existing rows against a new unique index. */
 final class IndexStatements {
     private IndexStatements() {}
 
     static CatalogChange compileCreate(CreateIndex create, SearchPath searchPath) {
         return new CatalogChange("CREATE INDEX", (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
-            WritableTable table = catalog.getWorkspaces()
-                    .tables()
-                    .get(SearchPath.getRelationId(
-                            catalog, CatalogObjects.getRelation(catalog, searchPath, create.table())));
-            if (table == null) {
-                throw LivemirrorException.createUnsupported("an index on a mirrored table or a view");
+
+            if (!(CatalogObjects.getRelation(catalog, searchPath, create.table())
+                    instanceof Relation.MirroredTable table)) {
+                throw new LivemirrorException(
+                        SqlState.WRONG_OBJECT_TYPE,
+                        "cannot create an index on \"" + create.table() + "\", which is not a table");
             }
-            addIndex(editor, table, create, "idx", notices);
+            int tableId = table.schema().id();
+            WritableTable writable = catalog.getWorkspaces().tables().get(tableId);
+            if (writable == null) {
+                TableStatements.requireLevel3(catalog, "CREATE INDEX");
+                if (create.isUnique()) {
+                    throw LivemirrorException.createUnsupported(
+                            "a unique index on a mirrored table, which cannot refuse its sources' rows,");
+                }
+            }
+            putIndex(
+                    editor,
+                    writable == null ? Objects.requireNonNull(catalog.tables().get(tableId)) : writable.definition(),
+                    create,
+                    "idx",
+                    notices);
         });
     }
 
     /** Stores and returns {@code table} with the index. A generated name ends with {@code suffix}. */
     static WritableTable addIndex(
             CatalogEditor editor, WritableTable table, CreateIndex create, String suffix, Consumer<String> notices) {
+        editor.putWritableTable(table);
+        putIndex(editor, table.definition(), create, suffix, notices);
+        return table.withIndexes(
+                editor.getCatalog().listIndexes(table.getSchema().id()));
+    }
+
+    private static void putIndex(
+            CatalogEditor editor, TableDefinition table, CreateIndex create, String suffix, Consumer<String> notices) {
         Catalog catalog = editor.getCatalog();
-        TableSchema schema = table.getSchema();
+        TableSchema schema = table.schema();
         Predicate<String> isTaken = name -> findIndexedTable(catalog, schema.schemaName(), name) != null
                 || CatalogObjects.hasRelation(catalog, schema.schemaName(), name);
         String name = create.name();
@@ -48,28 +76,29 @@ final class IndexStatements {
             }
         } else if (isTaken.test(name)) {
             CatalogObjects.reportDuplicate(SqlState.DUPLICATE_TABLE, "relation", name, create.ifNotExists(), notices);
-            return table;
+            return;
         }
-        WritableTable.Index index = new WritableTable.Index(
-                name, TableEditor.alterTable(table).resolveKey(create.columnNames()), create.isUnique());
-        WritableTable indexed = table.withIndexes(
-                Stream.concat(table.indexes().stream(), Stream.of(index)).toList());
-        editor.putWritableTable(indexed);
-        return indexed;
+        List<WritableTable.Index> indexes = new ArrayList<>(catalog.listIndexes(schema.id()));
+        indexes.add(new WritableTable.Index(
+                name, TableEditor.alterTable(table).resolveKey(create.columnNames()), create.isUnique()));
+        editor.setIndexes(schema.id(), indexes);
     }
 
     /** Returns false if there is no such index. */
     static boolean removeIndex(CatalogEditor editor, SearchPath searchPath, QualifiedName name) {
-        WritableTable table = findIndexedTable(editor.getCatalog(), searchPath, name);
+        Catalog catalog = editor.getCatalog();
+        TableSchema table = findIndexedTable(catalog, searchPath, name);
         if (table != null) {
-            editor.putWritableTable(table.withIndexes(table.indexes().stream()
-                    .filter(index -> !index.name().equals(name.name()))
-                    .toList()));
+            editor.setIndexes(
+                    table.id(),
+                    catalog.listIndexes(table.id()).stream()
+                            .filter(index -> !index.name().equals(name.name()))
+                            .toList());
         }
         return table != null;
     }
 
-    static @Nullable WritableTable findIndexedTable(Catalog catalog, SearchPath searchPath, QualifiedName name) {
+    static @Nullable TableSchema findIndexedTable(Catalog catalog, SearchPath searchPath, QualifiedName name) {
         Stream<String> schemaNames = name.schemaName() != null
                 ? Stream.of(name.schemaName())
                 : Stream.concat(Stream.of(WritableTable.TEMPORARY_SCHEMA_NAME), searchPath.schemaNames().stream());
@@ -79,10 +108,15 @@ final class IndexStatements {
                 .orElse(null);
     }
 
-    private static @Nullable WritableTable findIndexedTable(Catalog catalog, String schemaName, String indexName) {
-        return catalog.getWorkspaces()
-                .findTable(table -> table.getSchema().schemaName().equals(schemaName)
-                        && table.indexes().stream()
-                                .anyMatch(index -> index.name().equals(indexName)));
+    private static @Nullable TableSchema findIndexedTable(Catalog catalog, String schemaName, String indexName) {
+        return Stream.concat(
+                        catalog.indexes().stream().map(SecondaryIndex::tableId),
+                        catalog.getWorkspaces().tables().keySet().stream())
+                .flatMap(tableId -> Stream.ofNullable(catalog.findTableSchema(tableId)))
+                .filter(table -> table.schemaName().equals(schemaName)
+                        && catalog.listIndexes(table.id()).stream()
+                                .anyMatch(index -> index.name().equals(indexName)))
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -91,18 +91,16 @@ public final class MetadataCache {
                 .toList();
         WritableTable writable = catalog.getWorkspaces().tables().get(table.id());
         ViewDefinition query = writable == null ? null : catalog.views().get(writable.viewId());
-        List<RelationMetadata.Index> indexes = writable == null
-                ? List.of()
-                : writable.indexes().stream()
-                        .map(index -> new RelationMetadata.Index(
-                                index.name(),
-                                index.isUnique(),
-                                index.columnIds().stream()
-                                        .map(id -> table.columns()
-                                                .get(table.findColumnIndex(id))
-                                                .name())
-                                        .toList()))
-                        .toList();
+        List<RelationMetadata.Index> indexes = catalog.listIndexes(table.id()).stream()
+                .map(index -> new RelationMetadata.Index(
+                        index.name(),
+                        index.isUnique(),
+                        index.columnIds().stream()
+                                .map(id -> table.columns()
+                                        .get(table.findColumnIndex(id))
+                                        .name())
+                                .toList()))
+                .toList();
         return new RelationMetadata(
                 getOid(table.id()),
                 table.schemaName(),

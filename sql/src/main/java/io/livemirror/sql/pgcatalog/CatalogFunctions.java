@@ -171,7 +171,7 @@ public final class CatalogFunctions implements FunctionProvider {
         }
         addRelationFunction(
                 registry,
-                (_, table, arguments) -> formatIndex(table, arguments),
+                (session, _, arguments) -> formatIndex(session, arguments),
                 "pg_get_indexdef(oid) text",
                 "pg_get_indexdef(oid, int4, bool) text");
         addRelationFunction(
@@ -262,18 +262,20 @@ public final class CatalogFunctions implements FunctionProvider {
         return session.getMetadata().findRelation(oid);
     }
 
-    private static @Nullable String formatIndex(RelationMetadata table, List<Object> arguments) {
-        if (readOid(arguments.getFirst()) != table.getIndexOid()) {
+    private static @Nullable String formatIndex(CatalogSession session, List<Object> arguments) {
+        long oid = readOid(arguments.getFirst());
+        RelationMetadata table = session.getMetadata().findRelation(oid);
+        RelationMetadata.Index index = session.getMetadata().getIndexesByOid().get(oid);
+        if (table == null || index == null) {
             return null;
         }
         long keyNumber = arguments.size() > 1 ? (Long) arguments.get(1) : 0;
         if (keyNumber == 0) {
-            return table.formatIndexDefinition(table.listIndexes().getFirst());
+            return table.formatIndexDefinition(index);
         }
-        return keyNumber < 0 || keyNumber > table.keyNumbers().size()
+        return keyNumber < 0 || keyNumber > index.columnNames().size()
                 ? ""
-                : PostgresNames.quoteIdentifier(
-                        table.getKeyAttributes().get((int) keyNumber - 1).name());
+                : PostgresNames.quoteIdentifier(index.columnNames().get((int) keyNumber - 1));
     }
 
     private static String formatType(CatalogSession session, long oid, @Nullable Long modifier) {

@@ -29,6 +29,7 @@ public final class DatabaseMetadata {
             "system",
             13_001L);
     private static final long FIRST_HASHED_OID = 1L << 30;
+    private static final long FIRST_INDEX_OID = FIRST_HASHED_OID + FIRST_HASHED_OID / 2;
 
     /** A role. {@code settings} are {@code name=value} items. */
     public record Role(
@@ -48,6 +49,7 @@ public final class DatabaseMetadata {
     private final List<RelationMetadata> relations;
     private final Map<Long, RelationMetadata> relationsByOid = new HashMap<>();
     private final Map<List<String>, Long> classOidsByName = new HashMap<>();
+    private final Map<Long, RelationMetadata.Index> indexesByOid = new LinkedHashMap<>();
     private final Map<Long, DataType> sourceTypesByOid = new TreeMap<>();
     private final List<Role> roles;
     private final Role owner;
@@ -96,8 +98,27 @@ public final class DatabaseMetadata {
                 relationsByOid.put(relation.getConstraintOid(), relation);
                 classOidsByName.putIfAbsent(
                         List.of(relation.schemaName(), relation.getKeyName()), relation.getIndexOid());
+                indexesByOid.put(relation.getIndexOid(), relation.listIndexes().getFirst());
             }
         }
+        relations.forEach(this::assignIndexOids);
+    }
+
+    /** An index has no id either. Its OID is above those of the schemas. */
+    private void assignIndexOids(RelationMetadata table) {
+        for (RelationMetadata.Index index : table.details().indexes()) {
+            long oid = FIRST_INDEX_OID + Math.floorMod(Objects.hash(table.oid(), index.name()), FIRST_HASHED_OID / 4);
+            while (indexesByOid.putIfAbsent(oid, index) != null) {
+                oid++;
+            }
+            relationsByOid.put(oid, table);
+            classOidsByName.putIfAbsent(List.of(table.schemaName(), index.name()), oid);
+        }
+    }
+
+    /** Includes the primary keys. */
+    Map<Long, RelationMetadata.Index> getIndexesByOid() {
+        return indexesByOid;
     }
 
     String getDatabaseName() {

@@ -113,8 +113,9 @@ public final class ObjectNames {
         return Objects.equals(findVisibleClass(getClassName(relation, oid)), oid);
     }
 
-    private static String getClassName(RelationMetadata relation, long oid) {
-        return oid == relation.oid() ? relation.name() : relation.getKeyName();
+    private String getClassName(RelationMetadata relation, long oid) {
+        RelationMetadata.Index index = metadata.getIndexesByOid().get(oid);
+        return index != null ? index.name() : oid == relation.oid() ? relation.name() : relation.getKeyName();
     }
 
     private @Nullable Long findVisibleClass(String name) {

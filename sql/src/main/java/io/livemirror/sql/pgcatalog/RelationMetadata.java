@@ -116,6 +116,20 @@ public record RelationMetadata(
                 .toList();
     }
 
+    /** Returns the 1-based numbers of the attributes of {@code index}. */
+    List<Integer> listAttributeNumbers(Index index) {
+        List<String> names = attributes.stream().map(Attribute::name).toList();
+        return index.columnNames.stream()
+                .map(columnName -> names.indexOf(columnName) + 1)
+                .toList();
+    }
+
+    List<Attribute> listAttributes(Index index) {
+        return listAttributeNumbers(index).stream()
+                .map(number -> attributes.get(number - 1))
+                .toList();
+    }
+
     String formatIndexDefinition(Index index) {
         return "CREATE %sINDEX %s ON %s.%s USING btree (%s)"
                 .formatted(

@@ -4,6 +4,7 @@ import io.livemirror.sql.pgcatalog.RelationMetadata.Attribute;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -45,20 +46,23 @@ final class RelationRows {
                             relation.isView() ? "v" : relation.details().isMaterialized() ? "m" : "r")
                     .setValue("relam", relation.isView() ? 0 : HEAP_METHOD_OID)
                     .setValue("relacl", metadata.formatAccessList(relation.access(), null))
-                    .setValue("relhasindex", relation.hasKey())
+                    .setValue("relhasindex", !relation.listIndexes().isEmpty())
                     .setValue("relreplident", relation.hasKey() ? "d" : "n"));
-            if (relation.hasKey()) {
-                rows.add(describeClass(
-                                relation,
-                                relation.getIndexOid(),
-                                relation.getKeyName(),
-                                relation.keyNumbers().size())
+        }
+        metadata.getIndexesByOid()
+                .forEach((oid, index) -> rows.add(describeClass(
+                                getIndexedTable(oid),
+                                oid,
+                                index.name(),
+                                index.columnNames().size())
                         .setValue("relkind", "i")
                         .setValue("relam", BTREE_METHOD_OID)
-                        .setValue("relreplident", "n"));
-            }
-        }
+                        .setValue("relreplident", "n")));
         return rows;
+    }
+
+    private RelationMetadata getIndexedTable(long indexOid) {
+        return Objects.requireNonNull(metadata.findRelation(indexOid));
     }
 
     List<VirtualRow> listAttributes() {
@@ -71,11 +75,13 @@ final class RelationRows {
                         .setValue("attnotnull", !attribute.nullable())
                         .setValue("atthasdef", attribute.defaultText() != null));
             }
-            List<Attribute> keyAttributes = relation.getKeyAttributes();
-            for (int index = 0; index < keyAttributes.size(); index++) {
-                rows.add(describeAttribute(relation.getIndexOid(), keyAttributes.get(index), index + 1));
-            }
         }
+        metadata.getIndexesByOid().forEach((oid, index) -> {
+            List<Attribute> attributes = getIndexedTable(oid).listAttributes(index);
+            for (int position = 0; position < attributes.size(); position++) {
+                rows.add(describeAttribute(oid, attributes.get(position), position + 1));
+            }
+        });
         return rows;
     }
 
@@ -98,27 +104,28 @@ final class RelationRows {
     }
 
     List<VirtualRow> listIndexes() {
-        return mapRelations(
-                RelationMetadata::hasKey,
-                table -> new VirtualRow()
-                        .setValue("indexrelid", table.getIndexOid())
-                        .setValue("indrelid", table.oid())
-                        .setValues(table.keyNumbers().size(), "indnatts", "indnkeyatts")
-                        .setValues(
-                                true,
-                                "indisunique",
-                                "indisprimary",
-                                "indimmediate",
-                                "indisvalid",
-                                "indisready",
-                                "indislive")
-                        .setValue("indkey", table.keyNumbers())
-                        .setValue(
-                                "indcollation",
-                                table.getKeyAttributes().stream()
-                                        .map(key -> TypeRows.getCollationOid(key.type()))
-                                        .toList())
-                        .setValues(Collections.nCopies(table.keyNumbers().size(), 0), "indclass", "indoption"));
+        return metadata.getIndexesByOid().entrySet().stream()
+                .map(entry -> describeIndex(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private VirtualRow describeIndex(long oid, RelationMetadata.Index index) {
+        RelationMetadata table = getIndexedTable(oid);
+        int columnCount = index.columnNames().size();
+        return new VirtualRow()
+                .setValue("indexrelid", oid)
+                .setValue("indrelid", table.oid())
+                .setValues(columnCount, "indnatts", "indnkeyatts")
+                .setValue("indisunique", index.isUnique())
+                .setValue("indisprimary", oid == table.getIndexOid())
+                .setValues(true, "indimmediate", "indisvalid", "indisready", "indislive")
+                .setValue("indkey", table.listAttributeNumbers(index))
+                .setValue(
+                        "indcollation",
+                        table.listAttributes(index).stream()
+                                .map(key -> TypeRows.getCollationOid(key.type()))
+                                .toList())
+                .setValues(Collections.nCopies(columnCount, 0), "indclass", "indoption");
     }
 
     List<VirtualRow> listIndexDefinitions() {
@@ -182,7 +189,7 @@ final class RelationRows {
                         .setValue("tablename", table.name())
                         .setValue(
                                 "tableowner", metadata.getOwner(table.access()).name())
-                        .setValue("hasindexes", table.hasKey())
+                        .setValue("hasindexes", !table.listIndexes().isEmpty())
                         .setValues(false, "hasrules", "hastriggers", "rowsecurity"));
     }
 
