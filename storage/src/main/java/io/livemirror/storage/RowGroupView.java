@@ -1,5 +1,7 @@
 package io.livemirror.storage;
 
+import java.util.Arrays;
+
 /** One row group at the timestamp of a pin. Reading it after the pin is closed fails. Thread-safe. */
 public interface RowGroupView {
 
@@ -17,4 +19,19 @@ public interface RowGroupView {
      * keeps replaced write buffers on disk instead of in memory.
      */
     RowGroupReader openReader();
+
+    /** Returns a row from {@code fromRow} on, before which none is visible. A view that has few of the rows thus lets a scan skip blocks. */
+    default int findNextRow(int fromRow) {
+        return fromRow;
+    }
+
+    /** Returns the ids of the ascending {@code rowIndexes}. They ascend too, and stay the same when the rows move to another file. */
+    default long[] getRowIds(int[] rowIndexes) {
+        return Arrays.stream(rowIndexes).asLongStream().toArray();
+    }
+
+    /** Returns the number of stored rows whose ids are below {@code rowId}. It can exceed {@link #getRowCount}. */
+    default int countRowsBefore(long rowId) {
+        return Math.clamp(rowId - getRowIds(new int[1])[0], 0, getRowCount());
+    }
 }

@@ -70,7 +70,8 @@ final class RowMasks {
                 scan.table(),
                 columnIds,
                 scan.outputColumnCount(),
-                conjuncts.isEmpty() ? null : Expressions.combineConjuncts(conjuncts));
+                conjuncts.isEmpty() ? null : Expressions.combineConjuncts(conjuncts),
+                scan.sample());
     }
 
     private List<RowMask> listMasks(TableScan scan) {

@@ -7,6 +7,7 @@ import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.TableHistory;
 import io.livemirror.storage.TableState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,13 @@ record TablePin(OpenFiles openFiles, List<TableFile> files) implements SnapshotP
         @Override
         public RowGroupReader openReader() {
             return openFiles.openReader(file, fileIndex);
+        }
+
+        @Override
+        public long[] getRowIds(int[] rowIndexes) {
+            return Arrays.stream(rowIndexes)
+                    .mapToLong(rowIndex -> (long) fileIndex << Integer.SIZE | rowIndex)
+                    .toArray();
         }
     }
 

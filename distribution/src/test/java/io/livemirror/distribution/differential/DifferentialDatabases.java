@@ -32,7 +32,7 @@ final class DifferentialDatabases implements AutoCloseable {
     final IngestClient client;
 
     private final TestPostgres server = new TestPostgres();
-    private final TestCluster cluster;
+    final TestCluster cluster;
     private final QueryComparer comparer;
     private final Map<String, SourceWriter> writers = new LinkedHashMap<>();
     private final Map<Verdict, Long> verdictCounts = new TreeMap<>();

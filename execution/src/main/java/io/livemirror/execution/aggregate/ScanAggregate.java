@@ -63,6 +63,7 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
             input = project.input();
         }
         if (!(input instanceof TableScan scan)
+                || scan.sample() != null
                 || node.step() == Aggregate.Step.FINAL
                 || node.calls().size() > MAX_COLUMN_COUNT
                 || projections.stream().anyMatch(expressions -> expressions.size() > MAX_COLUMN_COUNT)) {

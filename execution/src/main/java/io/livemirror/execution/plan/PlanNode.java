@@ -1,5 +1,6 @@
 package io.livemirror.execution.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.livemirror.core.schema.TableSchema;
@@ -23,15 +24,25 @@ public sealed interface PlanNode {
      * @param columnIds the columns to read, which may include {@link #SOURCE_COLUMN_ID}
      * @param outputColumnCount how many of the leading {@code columnIds} are output; the rest only serve the filter
      * @param filter a predicate whose column indexes refer to {@code columnIds}
+     * @param sample null to read all rows, as it is below feature level 3
      */
     @JsonTypeName("1")
     record TableScan(
             TableSchema table,
             List<Integer> columnIds,
             int outputColumnCount,
-            @Nullable Expression filter) implements PlanNode {
+            @Nullable Expression filter,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            TableSample sample)
+            implements PlanNode {
         /** The hidden text column {@code _source}. */
         public static final int SOURCE_COLUMN_ID = -1;
+
+        public TableScan(
+                TableSchema table, List<Integer> columnIds, int outputColumnCount, @Nullable Expression filter) {
+            this(table, columnIds, outputColumnCount, filter, null);
+        }
     }
 
     /** Rows of expressions that refer to no column. A query without FROM has one row of no columns. */

@@ -67,7 +67,12 @@ public final class PlanRewriter {
         return switch (node) {
             case VirtualScan _, CteScan _ -> node;
             case TableScan scan ->
-                new TableScan(scan.table(), scan.columnIds(), scan.outputColumnCount(), mapNullable(scan.filter()));
+                new TableScan(
+                        scan.table(),
+                        scan.columnIds(),
+                        scan.outputColumnCount(),
+                        mapNullable(scan.filter()),
+                        scan.sample() == null ? null : scan.sample().mapExpressions(expressionMapper));
             case Values values ->
                 new Values(
                         values.types(), values.rows().stream().map(this::mapAll).toList());

@@ -107,7 +107,9 @@ public final class RowGroupScanner {
         int endBlockIndex = EncodedColumn.countBlocks(toRow);
         int chunkStart = 0;
         int chunkEnd = 0;
-        for (int blockIndex = fromRow >>> BLOCK_SHIFT; blockIndex < endBlockIndex; blockIndex++) {
+        for (int blockIndex = view.findNextRow(fromRow) >>> BLOCK_SHIFT;
+                blockIndex < endBlockIndex;
+                blockIndex = view.findNextRow((blockIndex + 1) << BLOCK_SHIFT) >>> BLOCK_SHIFT) {
             if (canSkipBlock(columns, ranges, blockIndex)) {
                 continue;
             }

@@ -7,6 +7,7 @@ import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.plan.PlanNode.TableScan;
+import io.livemirror.execution.plan.TableSample;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
 import java.util.ArrayList;
@@ -89,6 +90,12 @@ public final class TableScans implements MorselSource {
             List<RowGroupView> views = keys == null
                     ? source.pin().getRowGroups(tableId)
                     : source.pin().findRowGroups(tableId, keys);
+            TableSample sample = scan.sample();
+            if (sample != null) {
+                views = views.stream()
+                        .map(RowSampler.create(sample, source)::sampleRows)
+                        .toList();
+            }
             for (RowGroupView view : startsAtNewest ? views.reversed() : views) {
                 rowGroups.add(new Morsel(rowGroups.size(), source, view, 0, view.getRowCount()));
                 totalRowCount += view.getRowCount();
@@ -100,6 +107,9 @@ public final class TableScans implements MorselSource {
                 Math.clamp(blockCount, MIN_MORSEL_BLOCK_COUNT, MAX_MORSEL_BLOCK_COUNT) * EncodedColumn.BLOCK_ROW_COUNT;
         for (Morsel rowGroup : rowGroups) {
             for (int fromRow = 0; fromRow < rowGroup.toRow; fromRow += morselRowCount) {
+                if (rowGroup.view.findNextRow(fromRow) >= Math.min(rowGroup.toRow, fromRow + morselRowCount)) {
+                    continue;
+                }
                 morsels.add(new Morsel(
                         rowGroup.rowGroupIndex,
                         rowGroup.source,

@@ -8,7 +8,20 @@ public sealed interface FromItem {
     /** {@code columnTypes} is empty unless the alias has a column definition list. */
     record Alias(String name, List<String> columnNames, List<TypeName> columnTypes) {}
 
-    record Table(QualifiedName name, @Nullable Alias alias) implements FromItem {}
+    record Table(
+            QualifiedName name,
+            @Nullable Alias alias,
+            @Nullable Sample sample) implements FromItem {
+        public Table(QualifiedName name, @Nullable Alias alias) {
+            this(name, alias, null);
+        }
+    }
+
+    /** A TABLESAMPLE clause. {@code seed} is the argument of REPEATABLE. */
+    record Sample(
+            QualifiedName method,
+            List<ExpressionNode> arguments,
+            @Nullable ExpressionNode seed) {}
 
     record Subquery(Query query, boolean lateral, @Nullable Alias alias) implements FromItem {}
 

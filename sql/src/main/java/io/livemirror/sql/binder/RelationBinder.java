@@ -10,6 +10,7 @@ import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.plan.TableSample;
 import io.livemirror.execution.scan.GatewayTables;
 import io.livemirror.sql.ast.FromItem;
 import io.livemirror.sql.ast.QualifiedName;
@@ -26,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a name in a FROM clause to a WITH query, a table or a view, and records what the query reads of it. */
 final class RelationBinder {
@@ -44,6 +46,7 @@ final class RelationBinder {
         QualifiedName name = table.name();
         Scope.CommonTable commonTable = name.schemaName() == null ? scope.findCommonTable(name.name()) : null;
         if (commonTable != null) {
+            refuseSample(table);
             return BoundFrom.of(
                     CommonTableBinder.bindScan(commonTable, context.allocator), null, name.name(), table.alias());
         }
@@ -63,10 +66,15 @@ final class RelationBinder {
         if (enclosingView != null && reference != null && relation instanceof Relation.MirroredTable mirroredTable) {
             relation = enclosingView.addDroppedColumns(mirroredTable, reference);
         }
+        if (!(relation instanceof Relation.MirroredTable)) {
+            refuseSample(table);
+        }
+        TableSample sample =
+                table.sample() == null ? null : new SampleBinder(context, scope).bindSample(table.sample());
         BoundQuery query = switch (relation) {
             case Relation.MirroredTable writableTable
-            when writableTable.isWritable() -> bindWritableTable(writableTable.schema());
-            case Relation.MirroredTable mirroredTable -> bindMirroredTable(mirroredTable);
+            when writableTable.isWritable() -> bindWritableTable(writableTable.schema(), sample);
+            case Relation.MirroredTable mirroredTable -> bindMirroredTable(mirroredTable, sample);
             case Relation.VirtualTable virtualTable -> bindVirtualTable(virtualTable);
             case Relation.View view -> bindView(view, name.position());
         };
@@ -89,13 +97,21 @@ final class RelationBinder {
         return BoundFrom.of(new BoundQuery(query.plan(), columns), schemaName, name.name(), table.alias());
     }
 
-    private BoundQuery bindMirroredTable(Relation.MirroredTable table) {
+    private static void refuseSample(FromItem.Table table) {
+        if (table.sample() != null) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "TABLESAMPLE clause can only be applied to tables and materialized views");
+        }
+    }
+
+    private BoundQuery bindMirroredTable(Relation.MirroredTable table, @Nullable TableSample sample) {
         TableSchema schema = table.schema();
         List<NamedColumn> columns = new ArrayList<>();
         schema.columns().forEach(column -> columns.add(createColumn(column.name(), column.type())));
         columns.add(new NamedColumn(
                 SOURCE_COLUMN_NAME, context.allocator.allocateColumn(DataType.TEXT), List.of(), true, () -> {}));
-        Scan scan = new Scan(table, context.getLookup().getStatistics(schema.id()), getReferences(columns));
+        Scan scan = new Scan(table, context.getLookup().getStatistics(schema.id()), getReferences(columns), sample);
         recordPrimaryKey(scan);
         String referenceSourceName = table.referenceSourceName();
         List<Expression> conjuncts = referenceSourceName == null
@@ -105,7 +121,7 @@ final class RelationBinder {
         return new BoundQuery(LogicalNode.of(scan).addFilter(conjuncts), columns);
     }
 
-    private BoundQuery bindWritableTable(TableSchema schema) {
+    private BoundQuery bindWritableTable(TableSchema schema, @Nullable TableSample sample) {
         List<NamedColumn> columns = new ArrayList<>();
         schema.columns().forEach(column -> columns.add(createColumn(column.name(), column.type())));
         columns.add(new NamedColumn(
@@ -129,7 +145,8 @@ final class RelationBinder {
                 Stream.concat(
                                 getReferences(columns).stream(),
                                 Stream.of(context.allocator.allocateColumn(DataType.TEXT)))
-                        .toList());
+                        .toList(),
+                sample);
         recordPrimaryKey(scan);
         return new BoundQuery(LogicalNode.of(scan), columns);
     }

@@ -31,6 +31,7 @@ import io.livemirror.execution.plan.PlanNode.With;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.plan.SortKey;
+import io.livemirror.execution.plan.TableSample;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -113,6 +114,13 @@ public final class PlanFormatter {
         switch (node) {
             case TableScan scan -> {
                 details.put("Columns", String.join(", ", outputs));
+                TableSample sample = scan.sample();
+                if (sample != null) {
+                    details.put(
+                            "Sampling",
+                            (sample.isByBlock() ? "system (" : "bernoulli (") + formatOptional(sample.percent(), inputs)
+                                    + ")");
+                }
                 details.put("Filter", formatOptional(scan.filter(), inputs));
             }
             case Filter filter -> details.put("Condition", formatOptional(filter.predicate(), inputs));

@@ -6,6 +6,7 @@ import io.livemirror.execution.expression.Expression.OuterReference;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
+import io.livemirror.execution.plan.TableSample;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationStatistics;
@@ -18,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface LogicalOperator {
     /** Reads a mirrored table. {@code columns} has one entry per column of the schema, and then {@code _source}. */
-    record Scan(Relation.MirroredTable table, RelationStatistics statistics, List<ColumnReference> columns)
+    record Scan(
+            Relation.MirroredTable table,
+            RelationStatistics statistics,
+            List<ColumnReference> columns,
+            @Nullable TableSample sample)
             implements LogicalOperator {
         public ColumnReference getSourceColumn() {
             return columns.getLast();

@@ -61,7 +61,7 @@ public record OperatorRewriter(
     public LogicalOperator rewriteOperator(LogicalOperator operator) {
         ThreadBudget.checkCancellation();
         return switch (operator) {
-            case Scan scan -> new Scan(scan.table(), scan.statistics(), mapColumns(scan.columns()));
+            case Scan scan -> new Scan(scan.table(), scan.statistics(), mapColumns(scan.columns()), scan.sample());
             case VirtualScan scan -> new VirtualScan(scan.qualifiedName(), mapColumns(scan.columns()));
             case CteScan scan -> new CteScan(scan.cteId(), mapColumns(scan.columns()));
             case Values values -> new Values(mapColumns(values.columns()), mapLists(values.rows()));

@@ -106,11 +106,19 @@ final class FromParser {
         }
         QualifiedName name = tokens.readQualifiedName();
         tokens.accept("*");
-        Table table = new Table(name, parseAlias());
-        if (tokens.isAt("tablesample")) {
-            throw tokens.createUnsupported("TABLESAMPLE");
+        return new Table(name, parseAlias(), tokens.accept("tablesample") ? parseSample() : null);
+    }
+
+    private FromItem.Sample parseSample() {
+        QualifiedName method = tokens.readQualifiedName();
+        List<ExpressionNode> arguments = tokens.readParenthesizedList(expressions::parseExpression);
+        if (!tokens.accept("repeatable")) {
+            return new FromItem.Sample(method, arguments, null);
         }
-        return table;
+        tokens.expect("(");
+        ExpressionNode seed = expressions.parseExpression();
+        tokens.expect(")");
+        return new FromItem.Sample(method, arguments, seed);
     }
 
     private FromItem parseFunction() {

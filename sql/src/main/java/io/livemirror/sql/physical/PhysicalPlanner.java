@@ -202,7 +202,7 @@ public final class PhysicalPlanner {
                 : Layout.resolveColumns(
                         Expressions.combineConjuncts(conjuncts),
                         columns.stream().map(ColumnReference::index).toList());
-        return Layout.of(new PlanNode.TableScan(schema, columnIds, outputs.size(), filter), outputs);
+        return Layout.of(new PlanNode.TableScan(schema, columnIds, outputs.size(), filter, scan.sample()), outputs);
     }
 
     private static Layout convertAggregate(LogicalNode node, Aggregate aggregate) {

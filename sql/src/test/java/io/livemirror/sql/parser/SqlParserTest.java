@@ -63,7 +63,7 @@ class SqlParserTest {
             SELECT 1; /*+ max_staleness(1s) */ | 0A000 | 35 | a max_staleness hint outside a query is not supported
             CREATE SEQUENCE s | 0A000 | 8 | CREATE SEQUENCE is not supported
             FETCH BACKWARD 1 c | 0A000 | 7 | the cursor direction BACKWARD is not supported
-            SELECT 1 FROM t TABLESAMPLE SYSTEM (1) | 0A000 | 17 | TABLESAMPLE is not supported
+            SELECT 1 FROM t TABLESAMPLE SYSTEM 1 | 42601 | 36 | syntax error at or near "1"
             """)
     void reportsErrorsWithPositions(String sql, String sqlState, int position, String message) {
         LivemirrorException error = catchThrowableOfType(LivemirrorException.class, () -> SqlParser.parseScript(sql));

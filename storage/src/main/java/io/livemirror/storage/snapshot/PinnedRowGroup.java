@@ -4,6 +4,7 @@ import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.rowgroup.Bitmaps;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.rowgroup.RowIdMap;
 
 /**
  * The first {@code rowCount} rows of a row group at a pinned timestamp. History is collected as soon as the pin closes,
@@ -30,5 +31,17 @@ record PinnedRowGroup(Pin pin, RowGroup group, int rowCount) implements RowGroup
             throw pin.createClosedError();
         }
         return reader;
+    }
+
+    @Override
+    public long[] getRowIds(int[] rowIndexes) {
+        RowIdMap rowIds = group.getRowIds();
+        return pin.readFiles(() ->
+                rowIndexes.length == 1 ? new long[] {rowIds.getRowId(rowIndexes[0])} : rowIds.getRowIds(rowIndexes));
+    }
+
+    @Override
+    public int countRowsBefore(long rowId) {
+        return pin.readFiles(() -> group.getRowIds().countRowsBefore(rowId));
     }
 }
