@@ -20,4 +20,15 @@ class QuerySuiteTest {
         assertThat(report.path("passed").asBoolean()).as(result.stdout()).isTrue();
         assertThat(report.get("livemirror_ms")).hasSize(42);
     }
+
+    @Test
+    void selectiveReadsMatchTheirModel() throws Exception {
+        CommandResult result = Commands.runLivemirror(
+                "lookups --parcels 20000 --clients 3 --rate 4000 --warm-up 0s --duration 1s --memory 1g --json"
+                        .split(" ", -1));
+        JsonNode report =
+                new ObjectMapper().readTree(result.stdout().lines().toList().getLast());
+        assertThat(report.path("passed").asBoolean()).as(result.stdout()).isTrue();
+        assertThat(report.findValues("per_second")).hasSize(9).allMatch(rate -> rate.asDouble() > 0);
+    }
 }

@@ -93,7 +93,8 @@ public final class SuiteLoader {
         ResultReader.executeStatements(connection, List.of("SET min_snapshot_timestamp = '" + end + "'"));
     }
 
-    private static List<List<ChangeRow>> partitionRows(
+    /** Converts generated rows, and returns those of each source. */
+    public static List<List<ChangeRow>> partitionRows(
             TableSchema table, List<List<@Nullable Object>> chunk, int sourceCount) {
         List<List<ChangeRow>> rowsBySource = Stream.<List<ChangeRow>>generate(ArrayList::new)
                 .limit(sourceCount)
