@@ -32,6 +32,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Fewer bytes in files](decisions/file-bytes.md)
 - [The nodes' garbage collector](decisions/garbage-collector.md)
 - [Grouping and TPC-H across nodes](decisions/grouping-across-nodes.md)
+- [Joins that survive a wrong estimate](decisions/wrong-estimates.md)
 - [Groups and owners](decisions/groups-and-owners.md)
 - [Hash join and runtime filters](decisions/hash-join.md)
 - [Identity, recovery and backup](decisions/identity-and-backup.md)

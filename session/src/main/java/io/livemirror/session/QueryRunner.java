@@ -204,7 +204,8 @@ final class QueryRunner {
 
     private RowSource explainPlan(PreparedStatement statement, List<Literal> parameters, boolean analyze) {
         Plan plan = analyze ? planExecution(statement) : planStatement(statement);
-        PlanStatistics statistics = null;
+        PlanStatistics statistics =
+                listTables(plan).stream().allMatch(this::canReadWholeTable) ? plan.query.estimates() : _ -> Map.of();
         OptionalLong snapshotMicros = OptionalLong.empty();
         if (analyze) {
             QueryResult result = submitQuery(plan, parameters, createSnapshotOptions(statement, plan), true);
@@ -213,7 +214,7 @@ final class QueryRunner {
                 do {
                     batch = result.readBatch();
                 } while (batch != null);
-                statistics = result.getStatistics();
+                statistics = statistics.appendCounters(Objects.requireNonNull(result.getStatistics()));
                 snapshotMicros = rows.getSnapshotMicros();
             }
         }
@@ -264,6 +265,10 @@ final class QueryRunner {
                     conflict);
         }
         return new Plan(query, catalog, committed, privileges);
+    }
+
+    private boolean canReadWholeTable(TableSchema table) {
+        return Privileges.canReadWholeTable(state.getCurrentRole(), state.getRoleCatalog(), table);
     }
 
     CatalogLookup createLookup(Catalog catalog) {

@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.smile.SmileFactory;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
@@ -50,7 +49,7 @@ final class FragmentCodec {
     static final String REQUEST_PURPOSE = "sending the broadcast inputs of a join";
 
     private static final byte FORMAT_VERSION = 1;
-    private static final int MAX_REQUEST_BYTES = 256 << 20;
+
     private static final int MAX_NESTING_DEPTH = 100_000;
 
     private static final ObjectMapper MAPPER = SmileMapper.builder(SmileFactory.builder()
@@ -92,12 +91,7 @@ final class FragmentCodec {
         long broadcastBytes = fragment.broadcasts().values().stream()
                 .mapToLong(RowBuffer::getByteCount)
                 .sum();
-        if (broadcastBytes > MAX_REQUEST_BYTES) {
-            throw new LivemirrorException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the broadcast inputs of a join have %d bytes, and the limit is %d"
-                            .formatted(broadcastBytes, MAX_REQUEST_BYTES));
-        }
+
         memory.resize(Math.max(0, 2 * broadcastBytes - RowBuffer.UNRESERVED_BYTES), REQUEST_PURPOSE);
         fragment.broadcasts().forEach((cteId, rows) -> {
             broadcasts.add(cteId);

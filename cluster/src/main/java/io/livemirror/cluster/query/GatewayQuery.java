@@ -319,6 +319,13 @@ final class GatewayQuery {
         }
 
         @Override
+        public List<String> listSourceNames() {
+            return Objects.requireNonNull(query).snapshot().getSources().stream()
+                    .map(SourceDefinition::name)
+                    .toList();
+        }
+
+        @Override
         public void runFragment(
                 Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
             new GatherExecution(Objects.requireNonNull(query), gather, fragment, context, sinkFactory).produceRows();

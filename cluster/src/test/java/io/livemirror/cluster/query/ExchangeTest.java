@@ -3,6 +3,8 @@ package io.livemirror.cluster.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinKey;
 import io.livemirror.execution.plan.JoinType;
@@ -97,6 +99,43 @@ final class ExchangeTest extends QueryTestBase {
         assertThat(readIds(result)).hasSize(10).doesNotHaveDuplicates();
         assertThat(result.getStatistics().getCounters(stage)).doesNotContainKey("Fragments restarted");
         waitUntil(() -> cluster.services.values().stream().allMatch(service -> service.getReservedMemoryBytes() == 0));
+    }
+
+    @Test
+    void replacesAnUnderestimatedBroadcastAndSwapsItsInputsDespiteLossOfNode() {
+        memoryLimitBytes = 16 << 20;
+        PlanNode fewRows = new PlanNode.Filter(
+                SCAN,
+                new Expression.Comparison(
+                        ComparisonOperator.LESS,
+                        new Expression.ColumnReference(0, DataType.BIGINT),
+                        Literal.ofLong(DataType.BIGINT, 1000)));
+        Join join = createBroadcastJoin(fewRows, new PlanNode.Broadcast(ALL_ROWS, 1000, true));
+        PlanNode gather = new Gather(join, null, false);
+        AtomicInteger sliceCount = new AtomicInteger();
+        cluster.network.dropMessages(
+                message -> sliceCount.addAndGet(message.type() == MessageType.EXCHANGE_DATA ? 1 : 0) > 8
+                        && message.involvesNode(2));
+        QueryResult result = startQuery(gather);
+        assertIdRange(result, 1000);
+        assertThat(result.getStatistics().getCounters(gather))
+                .containsKeys("Broadcasts replaced by exchanges", "Fragments restarted");
+        assertThat(result.getStatistics().getCounters(join)).containsEntry("Nodes that swapped the inputs", 2L);
+        assertThat(result.getStatistics().getCounters(join).get("Sent rows")).isLessThanOrEqualTo(2000);
+    }
+
+    @Test
+    void joinsOnTheGatewayIfALargeBroadcastIsComputedThere() {
+        memoryLimitBytes = 16 << 20;
+        Join join = createBroadcastJoin(SCAN, new PlanNode.Broadcast(new Limit(ALL_ROWS, null, null, List.of())));
+        PlanNode gather = new Gather(new Join(join, SCAN, JoinType.SEMI, join.keys(), null, null, true), null, false);
+        QueryResult result = startQuery(gather);
+        assertIdRange(result, 3 * ROW_COUNT);
+        assertThat(result.getStatistics().getCounters(gather)).containsKey("Joins moved to the gateway");
+    }
+
+    private static Join createBroadcastJoin(PlanNode left, PlanNode.Broadcast right) {
+        return new Join(left, right, JoinType.SEMI, HASH_JOIN.keys(), null, null, false);
     }
 
     private void assertRestarts(Predicate<TestNetwork.Message> dropRule) {

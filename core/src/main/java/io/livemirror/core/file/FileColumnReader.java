@@ -339,6 +339,9 @@ public final class FileColumnReader implements EncodedColumn {
                 : getPacking(blockIndex, header).plainBytes();
         if (blockIndex != lastIndex) {
             readBlockCount++;
+            if (Thread.currentThread() instanceof BlockReadCounter counter) {
+                counter.addReadBytes(plainBytes);
+            }
             sequentialBlockCount = blockIndex == lastIndex + 1 ? sequentialBlockCount + 1 : 0;
         }
         int previousScore = recordAccess(blockIndex);

@@ -90,6 +90,13 @@ public final class Privileges {
         }
     }
 
+    /** Returns whether {@code reader} may read every value of a table directly, so that estimates about it reveal nothing. */
+    public static boolean canReadWholeTable(RoleDefinition reader, Catalog catalog, TableSchema table) {
+        RoleRights rights = new RoleRights(catalog, reader);
+        return rights.hasPrivilege(table.id(), Grant.Privilege.SELECT)
+                && rights.hasNamespacePrivilege(table.schemaName(), Namespace.Privilege.USAGE);
+    }
+
     /** Checks a privilege on a schema, or on the database if {@code schemaName} is null. */
     public static void requireNamespacePrivilege(
             RoleRights rights, @Nullable String schemaName, Namespace.Privilege privilege) {

@@ -10,6 +10,7 @@ import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.workload.model.Timestamps;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A cluster and a PostgreSQL server, with the means to give them the same rows and to compare their answers. */
 final class DifferentialDatabases implements AutoCloseable {
@@ -107,6 +110,25 @@ final class DifferentialDatabases implements AutoCloseable {
             differences.add("%n%s: %s"
                     .formatted(comparison.verdict(), comparison.report().isEmpty() ? sql : comparison.report()));
         }
+    }
+
+    /** Like {@link #compareQuery}, but compares only the number of the rows and a checksum of their text. */
+    void compareChecksums(String query) throws SQLException {
+        try (PreparedStatement statement = postgres.prepareStatement(query)) {
+            String columns = IntStream.range(0, statement.getMetaData().getColumnCount())
+                    .mapToObj(index -> "c" + index)
+                    .collect(Collectors.joining(", "));
+            compareQuery(
+                    "SELECT count(*), sum(hashtext(concat_ws('|', %1$s))) FROM (%2$s) q (%1$s)"
+                            .formatted(columns, query),
+                    false,
+                    Set.of(Verdict.SAME_ROWS));
+        }
+    }
+
+    /** Returns the cluster's EXPLAIN ANALYZE of {@code query}. */
+    String explainQuery(String query) throws SQLException {
+        return String.join("\n", Sql.queryRows(livemirror, "EXPLAIN ANALYZE " + query));
     }
 
     /** Fails if any difference was recorded, and returns the count of each verdict, since the previous call. */

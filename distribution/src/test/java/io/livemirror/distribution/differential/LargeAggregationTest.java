@@ -2,16 +2,9 @@ package io.livemirror.distribution.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.distribution.differential.QueryComparer.Verdict;
 import io.livemirror.distribution.fixture.Sql;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -75,10 +68,10 @@ class LargeAggregationTest {
             loadRows(databases);
             Sql.execute(databases.livemirror, "SET exchange_min_rows = 0; SET aggregate_cache = off");
             compareQueries(databases);
-            assertThat(explainQuery(databases, TOP_PAGES))
+            assertThat(databases.explainQuery(TOP_PAGES))
                     .contains("Group buckets skipped")
                     .doesNotContain("rescanned");
-            assertThat(explainQuery(databases, FILTERED_TOP_PAGES)).contains("Group buckets rescanned");
+            assertThat(databases.explainQuery(FILTERED_TOP_PAGES)).contains("Group buckets rescanned");
             Sql.execute(databases.livemirror, "SET exchange_min_rows = 40000; SET aggregate_cache = on");
             compareQueries(databases);
             compareQueries(databases);
@@ -88,29 +81,9 @@ class LargeAggregationTest {
     private static void compareQueries(DifferentialDatabases databases) throws SQLException {
         for (String query : Stream.concat(Stream.of(TOP_PAGES, FILTERED_TOP_PAGES), QUERIES.lines())
                 .toList()) {
-            try (PreparedStatement statement = databases.postgres.prepareStatement(query)) {
-                String columns = IntStream.range(0, statement.getMetaData().getColumnCount())
-                        .mapToObj(index -> "c" + index)
-                        .collect(Collectors.joining(", "));
-                databases.compareQuery(
-                        "SELECT count(*), sum(hashtext(concat_ws('|', %1$s))) FROM (%2$s) q (%1$s)"
-                                .formatted(columns, query),
-                        false,
-                        Set.of(Verdict.SAME_ROWS));
-            }
+            databases.compareChecksums(query);
         }
         databases.checkComparisons();
-    }
-
-    private static String explainQuery(DifferentialDatabases databases, String query) throws SQLException {
-        StringBuilder plan = new StringBuilder();
-        try (Statement statement = databases.livemirror.createStatement();
-                ResultSet lines = statement.executeQuery("EXPLAIN ANALYZE " + query)) {
-            while (lines.next()) {
-                plan.append(lines.getString(1)).append('\n');
-            }
-        }
-        return plan.toString();
     }
 
     private static void loadRows(DifferentialDatabases databases) throws SQLException {

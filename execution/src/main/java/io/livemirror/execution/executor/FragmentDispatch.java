@@ -13,10 +13,8 @@ import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +29,33 @@ record FragmentDispatch(Gather gather, boolean isCollected, GatewayServices gate
     /** The identity hashes of cached plans' gathers that exceeded their limit. A collision only costs time. */
     private static final AtomicIntegerArray LARGE_GATHERS = new AtomicIntegerArray(SLOT_COUNT);
 
+    @SuppressWarnings("ReferenceEquality")
     void executeGather(NodeRun run) {
+        BroadcastFallback fallback;
+        try (NodeContext context = run.executor().createContext(gather)) {
+            executeAsPlanned(new NodeRun(run.executor(), run.scope(), context, run.filters(), run.sinks()));
+            return;
+        } catch (BroadcastCollector.OverflowException e) {
+            // The failure of an enclosing gather's collection also stops its other inputs.
+            if (e.fallback.gather() != gather) {
+                throw e;
+            }
+            fallback = e.fallback;
+        }
+        Gather exchanged = fallback.tryUseExchanges();
+        run.context()
+                .addCounter(exchanged == null ? "Joins moved to the gateway" : "Broadcasts replaced by exchanges", 1);
+        if (exchanged == null) {
+            run.executor()
+                    .forCollectedGather()
+                    .createProducer(fallback.moveToGateway(gateway.listSourceNames()), run.scope())
+                    .produceRows(run.filters(), run.sinks());
+        } else {
+            new FragmentDispatch(exchanged, isCollected, gateway).executeGather(run);
+        }
+    }
+
+    private void executeAsPlanned(NodeRun run) {
         int hash = System.identityHashCode(gather);
         if (findOptionalExchange(gather.input()) != null && LARGE_GATHERS.get(hash % SLOT_COUNT) != hash) {
             try {
@@ -55,14 +79,9 @@ record FragmentDispatch(Gather gather, boolean isCollected, GatewayServices gate
 
     /** Runs {@code root}, which is the gather's input or a descendant through first inputs, beside the data. */
     void runFragment(PlanNode root, long maxGroupCount, NodeRun run) {
-        List<PlanNode> broadcastInputs = new ArrayList<>();
+        List<Broadcast> broadcastInputs = new ArrayList<>();
         PlanNode plan = cutFragment(root, broadcastInputs, run);
-        Map<Integer, RowBuffer> broadcasts = Collections.synchronizedMap(new TreeMap<>());
-        // Each input waits for at least one round trip to the other nodes.
-        run.context()
-                .runInParallel(
-                        broadcastInputs.size(),
-                        index -> broadcasts.put(-1 - index, collectBroadcast(broadcastInputs.get(index), run)));
+        Map<Integer, RowBuffer> broadcasts = new BroadcastCollector(gather, run).collectInputs(broadcastInputs);
 
         // A top-N threshold changes while its input runs, so only the key sets of joins can be sent.
         List<ColumnFilter> filters = run.filters().stream()
@@ -73,12 +92,6 @@ record FragmentDispatch(Gather gather, boolean isCollected, GatewayServices gate
                 new Fragment(plan, broadcasts, filters, maxGroupCount, isCollected, null),
                 run.context(),
                 run.sinks());
-    }
-
-    private static RowBuffer collectBroadcast(PlanNode input, NodeRun run) {
-        PlanExecutor executor = input instanceof Gather ? run.executor().forCollectedGather() : run.executor();
-        return RowBuffer.collectRows(
-                executor.createProducer(input, run.scope()), List.of(), PlanNodes.getOutputTypes(input), run.context());
     }
 
     /** Returns the exchange whose input the gateway may gather instead, or null. */
@@ -92,9 +105,9 @@ record FragmentDispatch(Gather gather, boolean isCollected, GatewayServices gate
                 : null;
     }
 
-    private static PlanNode cutFragment(PlanNode node, List<PlanNode> broadcastInputs, NodeRun run) {
+    private static PlanNode cutFragment(PlanNode node, List<Broadcast> broadcastInputs, NodeRun run) {
         if (node instanceof Broadcast broadcast) {
-            broadcastInputs.add(broadcast.input());
+            broadcastInputs.add(broadcast);
             return new CteScan(-broadcastInputs.size(), PlanNodes.getOutputTypes(broadcast));
         }
         return new PlanRewriter(input -> cutFragment(input, broadcastInputs, run), run.scope()::bindExpression)

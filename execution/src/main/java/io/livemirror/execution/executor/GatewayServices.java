@@ -14,4 +14,7 @@ public interface GatewayServices {
 
     /** Runs {@code fragment} over the sources of {@code gather}, and passes every row exactly once to the sinks. */
     void runFragment(Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory);
+
+    /** Returns the names of the sources in the query's snapshot. */
+    List<String> listSourceNames();
 }

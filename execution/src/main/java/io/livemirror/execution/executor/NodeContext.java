@@ -70,9 +70,10 @@ public final class NodeContext implements OperatorContext, CacheRefresh.Schedule
 
     @Override
     public void runPipeline(MorselSource source, Supplier<BatchSink> sinkFactory) {
-        runtime.task()
-                .runParallel(
-                        source.getMorselCount(), () -> new PipelineWorker(source.createReader(), sinkFactory.get()));
+        runtime.task().runParallel(source.getMorselCount(), () -> {
+            LoopWorker worker = new PipelineWorker(source.createReader(), sinkFactory.get());
+            return runtime.counters() == null ? worker : new ProfiledWorker(worker, this);
+        });
     }
 
     @Override
@@ -135,6 +136,18 @@ public final class NodeContext implements OperatorContext, CacheRefresh.Schedule
         @Override
         public void finish() {
             sink.finish();
+        }
+    }
+
+    private record ProfiledWorker(LoopWorker worker, NodeContext context) implements LoopWorker {
+        @Override
+        public void processItem(int morselIndex) {
+            OperatorProfiler.runAsOperator(context, () -> worker.processItem(morselIndex));
+        }
+
+        @Override
+        public void finish() {
+            OperatorProfiler.runAsOperator(context, worker::finish);
         }
     }
 }

@@ -24,6 +24,11 @@ public final class PlanCounters implements PlanStatistics {
         return new LinkedHashMap<>(counters.getOrDefault(node, Map.of()));
     }
 
+    /** Makes {@code copy}, which runs in place of {@code original}, add to the counters of that node. */
+    synchronized void shareCounters(PlanNode copy, PlanNode original) {
+        counters.putIfAbsent(copy, counters.computeIfAbsent(original, _ -> new LinkedHashMap<>()));
+    }
+
     /** Returns the counters of a fragment's nodes, parents first. */
     public List<Map<String, Long>> exportFragment(PlanNode fragmentPlan) {
         return listFragmentNodes(fragmentPlan).map(this::getCounters).toList();

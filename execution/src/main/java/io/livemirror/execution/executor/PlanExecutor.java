@@ -145,17 +145,26 @@ public final class PlanExecutor {
     RowProducer createProducer(PlanNode node, ExecutionScope scope) {
         return (filters, sinkFactory) -> {
             try (NodeContext context = createContext(node)) {
-                Supplier<BatchSink> sinks = runtime.counters() == null ? sinkFactory : countRows(sinkFactory, context);
-                executeNode(
-                        node,
-                        new NodeRun(
-                                this,
-                                scope,
-                                context,
-                                filters,
-                                mayWidenBatches(node) ? () -> new SplittingSink(sinks.get()) : sinks));
+                Supplier<BatchSink> sinks = runtime.counters() == null
+                        ? sinkFactory
+                        : countRows(OperatorProfiler.bindToCurrentOperator(sinkFactory), context);
+                NodeRun run = new NodeRun(
+                        this,
+                        scope,
+                        context,
+                        filters,
+                        mayWidenBatches(node) ? () -> new SplittingSink(sinks.get()) : sinks);
+                if (runtime.counters() == null) {
+                    executeNode(node, run);
+                } else {
+                    OperatorProfiler.runAsOperator(context, () -> executeNode(node, run));
+                }
             }
         };
+    }
+
+    QueryRuntime getRuntime() {
+        return runtime;
     }
 
     NodeContext createContext(PlanNode node) {

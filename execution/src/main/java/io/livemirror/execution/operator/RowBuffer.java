@@ -200,8 +200,8 @@ public final class RowBuffer implements AutoCloseable {
 
     /** Returns a producer of the rows, which closes this buffer when it has run. */
     public RowProducer drainRows() {
-        return (_, sinkFactory) -> {
-            context.runPipeline(getMorsels(), sinkFactory);
+        return (filters, sinkFactory) -> {
+            context.runPipeline(getMorsels(), KeyFilterSink.applyFilters(filters, sinkFactory));
             close();
         };
     }

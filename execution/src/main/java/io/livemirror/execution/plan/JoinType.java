@@ -1,5 +1,7 @@
 package io.livemirror.execution.plan;
 
+import org.jspecify.annotations.Nullable;
+
 /** Which rows and columns a join outputs. Unless stated, the columns are the left ones followed by the right ones. */
 public enum JoinType {
     INNER,
@@ -30,5 +32,24 @@ public enum JoinType {
 
     public boolean hasRightColumns() {
         return this != SEMI && this != ANTI && this != MARK && this != NULL_AWARE_ANTI;
+    }
+
+    /** Returns the type that gives the same rows for swapped inputs, or null if there is none. */
+    public @Nullable JoinType findSwappedType() {
+        return switch (this) {
+            case INNER, FULL -> this;
+            case LEFT -> RIGHT;
+            case RIGHT -> LEFT;
+            case SEMI -> RIGHT_SEMI;
+            case RIGHT_SEMI -> SEMI;
+            case ANTI -> RIGHT_ANTI;
+            case RIGHT_ANTI -> ANTI;
+            case SINGLE, MARK, NULL_AWARE_ANTI -> null;
+        };
+    }
+
+    /** Returns whether each node can join its left rows with all right rows. No node can then tell which right rows have no match. */
+    public boolean canReplicateRight() {
+        return this != RIGHT && this != FULL && hasLeftColumns();
     }
 }

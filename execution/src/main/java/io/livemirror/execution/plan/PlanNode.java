@@ -203,9 +203,18 @@ public sealed interface PlanNode {
     record Gather(PlanNode input, @Nullable List<String> sourceNames, boolean requiresSingleSource)
             implements PlanNode {}
 
-    /** Below a {@link Gather}: runs {@code input} once on the gateway and gives all its rows to every fragment. */
+    /**
+     * Below a {@link Gather}: runs {@code input} once on the gateway and gives all its rows to every fragment. It is never sent.
+     *
+     * @param probeRowCount the estimated rows of the join's other input, with which the observed rows of this one are compared
+     * @param maySwapInputs whether all nodes can swap the inputs of a join that replaces this broadcast
+     */
     @JsonTypeName("23")
-    record Broadcast(PlanNode input) implements PlanNode {}
+    record Broadcast(PlanNode input, long probeRowCount, boolean maySwapInputs) implements PlanNode {
+        public Broadcast(PlanNode input) {
+            this(input, Long.MAX_VALUE, false);
+        }
+    }
 
     /**
      * Below a {@link Gather}: moves rows between the fragments, so that those with equal {@code keyColumns} are in one. A {@link
@@ -214,6 +223,7 @@ public sealed interface PlanNode {
      * @param shardKeyColumns key columns whose equal values are usually in one fragment already, or none
      * @param maxGatheredGroupCount if positive, the input is a partial aggregate, and the gateway finishes it unless a fragment has more groups
      * @param maxReplicatedRowCount for a join's right input: how many copies of its rows may be sent so that the left rows stay. Without keys, any number may.
+     *     For its left input: if positive, the right row count beyond which the join compares both inputs and may swap them.
      */
     @JsonTypeName("24")
     record Exchange(

@@ -145,7 +145,8 @@ public final class PlanRewriter {
                         exchange.shardKeyColumns(),
                         exchange.maxGatheredGroupCount(),
                         exchange.maxReplicatedRowCount());
-            case Broadcast broadcast -> new Broadcast(mapInput(broadcast.input()));
+            case Broadcast broadcast ->
+                new Broadcast(mapInput(broadcast.input()), broadcast.probeRowCount(), broadcast.maySwapInputs());
         };
     }
 

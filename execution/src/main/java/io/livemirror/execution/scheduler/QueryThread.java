@@ -1,5 +1,6 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.core.file.BlockReadCounter;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.libc.ThreadPriority;
 import io.livemirror.core.libc.TimeSlice;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A thread of the {@link QueryScheduler}. Its OS priority can be lowered, so that replay preempts it, but not raised. */
-final class QueryThread extends Thread implements IoClass.Provider {
+final class QueryThread extends Thread implements IoClass.Provider, BlockReadCounter {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryThread.class);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
@@ -32,6 +33,8 @@ final class QueryThread extends Thread implements IoClass.Provider {
 
     /** The thread ignores its task's cancellation until the task has used this much CPU time. */
     long cancellableRunNanos;
+
+    private long readBytes;
 
     private long accountedCpuNanos;
 
@@ -169,5 +172,15 @@ final class QueryThread extends Thread implements IoClass.Provider {
                 currentTask.yieldInsideComputation();
             }
         }
+    }
+
+    @Override
+    public void addReadBytes(int byteCount) {
+        readBytes += byteCount;
+    }
+
+    @Override
+    public long getReadBytes() {
+        return readBytes;
     }
 }

@@ -132,6 +132,11 @@ final class PlanHarness implements AutoCloseable, GatewayServices {
     }
 
     @Override
+    public List<String> listSourceNames() {
+        return List.of();
+    }
+
+    @Override
     public void runFragment(
             Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
         throw new AssertionError("these plans have no Gather");

@@ -5,6 +5,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.operator.join.ExchangeJoin;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.AggregateInvocation;
@@ -46,8 +47,6 @@ import java.util.stream.Stream;
  * processed without the others'. Otherwise it reduces them there, and finishes on the gateway or, if they are many, on all nodes.
  */
 public final class Distributor {
-    /** A broadcast row crosses the network once to the gateway and once to each of several nodes. */
-    private static final double BROADCAST_COST_RATIO = 3;
 
     private static final double MAX_SMALL_ROW_COUNT = 10_000;
 
@@ -61,11 +60,13 @@ public final class Distributor {
 
     private final CardinalityEstimator estimator = new CardinalityEstimator();
     private final boolean hasSingleSource;
+    private final boolean hasLevel3;
 
     private final long minExchangeRowCount;
 
     /** {@code minExchangeRowCount} is the estimated input from which an operator finishes on all nodes. */
-    public Distributor(int sourceCount, long minExchangeRowCount) {
+    public Distributor(int sourceCount, long minExchangeRowCount, boolean hasLevel3) {
+        this.hasLevel3 = hasLevel3;
         this.minExchangeRowCount = minExchangeRowCount;
         hasSingleSource = sourceCount == 1;
     }
@@ -306,9 +307,10 @@ public final class Distributor {
                     List.of(left, right));
         }
         boolean prefersBroadcast = left.isDistributed()
-                && JoinExchanges.canBroadcastRight(join.type())
+                && join.type().canReplicateRight()
                 && !readsCommonTable(rightInput)
                 && isBroadcastCheaper(leftInput, rightInput);
+        long probeRowCount = (long) estimator.estimateRowCount(leftInput);
         JoinExchanges exchanges = new JoinExchanges(join, left, right);
         boolean avoidsTransfer = !prefersBroadcast
                 || (exchanges.isOnShardKey() && estimator.estimateRowCount(rightInput) > MAX_SMALL_ROW_COUNT);
@@ -316,10 +318,13 @@ public final class Distributor {
                 && (isLarge(rightInput)
                         || (avoidsTransfer && hasRows(leftInput, minExchangeRowCount / GATHERED_ROW_DIVISOR)))) {
             return exchanges.placeJoin(
-                    (long) (estimator.estimateRowCount(leftInput) / BROADCAST_COST_RATIO), prefersBroadcast);
+                    probeRowCount / ExchangeJoin.REPLICATION_COST_RATIO,
+                    prefersBroadcast,
+                    hasLevel3 ? probeRowCount : 0);
         }
         if (prefersBroadcast) {
-            return left.withPlan(LogicalNode.of(join, left.plan(), LogicalNode.of(new Broadcast(), gatherRows(right))));
+            return left.withPlan(LogicalNode.of(
+                    join, left.plan(), LogicalNode.of(new Broadcast(probeRowCount, hasLevel3), gatherRows(right))));
         }
         return RowDistribution.ofGateway(LogicalNode.of(join, gatherRows(left), gatherRows(right)));
     }
@@ -340,7 +345,7 @@ public final class Distributor {
         double buildRowCount = estimator.estimateRowCount(build);
         // Statistics lag behind a load, so a small estimate for the probe side is no reason to gather it.
         return buildRowCount <= MAX_SMALL_ROW_COUNT
-                || buildRowCount * BROADCAST_COST_RATIO <= estimator.estimateRowCount(probe);
+                || buildRowCount * ExchangeJoin.REPLICATION_COST_RATIO <= estimator.estimateRowCount(probe);
     }
 
     private static boolean readsCommonTable(LogicalNode plan) {

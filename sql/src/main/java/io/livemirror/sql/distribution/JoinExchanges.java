@@ -2,7 +2,6 @@ package io.livemirror.sql.distribution;
 
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.Comparison;
-import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Exchange;
@@ -13,10 +12,6 @@ import java.util.stream.IntStream;
 
 /** Places a join of two distributed inputs on all nodes. */
 record JoinExchanges(Join join, RowDistribution left, RowDistribution right) {
-    /** Every fragment has all broadcast rows, so none can tell which of them have no match. */
-    static boolean canBroadcastRight(JoinType type) {
-        return type != JoinType.RIGHT && type != JoinType.FULL && type.hasLeftColumns();
-    }
 
     /** Returns the left and the right shard key that the join makes equal, or two empty keys. */
     List<List<Expression>> findShardKeys() {
@@ -42,7 +37,7 @@ record JoinExchanges(Join join, RowDistribution left, RowDistribution right) {
     boolean isPossible() {
         return left.isDistributed()
                 && right.isDistributed()
-                && (canBroadcastRight(join.type()) || !findEqualities().isEmpty());
+                && (join.type().canReplicateRight() || !findEqualities().isEmpty());
     }
 
     /**
@@ -50,16 +45,20 @@ record JoinExchanges(Join join, RowDistribution left, RowDistribution right) {
      *
      * @param maxReplicatedRowCount the copies of right rows that cost as much as moving the left ones
      * @param expectsReplication whether the estimates are within that count
+     * @param minSwappedRowCount the right row count beyond which the inputs may be swapped, or 0 if they may not
      */
-    RowDistribution placeJoin(long maxReplicatedRowCount, boolean expectsReplication) {
+    RowDistribution placeJoin(long maxReplicatedRowCount, boolean expectsReplication, long minSwappedRowCount) {
         List<Comparison> equalities = findEqualities();
         List<Expression> leftKeys = equalities.stream().map(Comparison::left).toList();
         List<Expression> rightKeys = equalities.stream().map(Comparison::right).toList();
         List<List<Expression>> shardKeys = findShardKeys();
-        boolean mayReplicate = canBroadcastRight(join.type()) && !isOnShardKey();
+        boolean mayReplicate = join.type().canReplicateRight() && !isOnShardKey();
+        // A swapped join can replicate its left rows, so it is only allowed where no partitioning is promised.
         LogicalNode plan = LogicalNode.of(
                 join,
-                LogicalNode.of(new Exchange(leftKeys, shardKeys.getFirst(), 0, 0), left.plan()),
+                LogicalNode.of(
+                        new Exchange(leftKeys, shardKeys.getFirst(), 0, mayReplicate ? minSwappedRowCount : 0),
+                        left.plan()),
                 LogicalNode.of(
                         new Exchange(rightKeys, shardKeys.getLast(), 0, mayReplicate ? maxReplicatedRowCount : 0),
                         right.plan()));

@@ -71,11 +71,19 @@ public final class PlanFormatter {
             }
         });
         if (statistics != null) {
-            statistics.getCounters(node).forEach((label, value) -> lines.add(indentation + label + ": " + value));
+            statistics
+                    .getCounters(node)
+                    .forEach((label, value) -> lines.add(indentation + formatCounter(label, value)));
         }
         for (PlanNode input : PlanNodes.getInputs(node)) {
             appendNode(input, indentation + ARROW);
         }
+    }
+
+    private static String formatCounter(String label, long value) {
+        return label.equals(PlanStatistics.CPU_NANOS)
+                ? String.format(Locale.ROOT, "CPU time: %.3f ms", value / 1e6)
+                : label + ": " + value;
     }
 
     private static String formatTitle(PlanNode node) {

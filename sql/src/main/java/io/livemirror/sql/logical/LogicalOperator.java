@@ -158,7 +158,8 @@ public sealed interface LogicalOperator {
     /** Runs its input beside the data of {@code sourceNames}, or of all sources if that is null. */
     record Gather(@Nullable List<String> sourceNames, boolean requiresSingleSource) implements LogicalOperator {}
 
-    record Broadcast() implements LogicalOperator {}
+    /** See {@link io.livemirror.execution.plan.PlanNode.Broadcast}. */
+    record Broadcast(long probeRowCount, boolean maySwapInputs) implements LogicalOperator {}
 
     /** See {@link io.livemirror.execution.plan.PlanNode.Exchange}. */
     record Exchange(

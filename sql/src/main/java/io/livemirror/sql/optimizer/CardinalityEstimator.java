@@ -11,6 +11,7 @@ import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.logical.LogicalOperator;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
 import io.livemirror.sql.logical.LogicalOperator.Compute;
@@ -103,7 +104,14 @@ public final class CardinalityEstimator {
             case SetOperation operation
             when operation.kind() == SetOperator.UNION ->
                 node.getInputs().stream().mapToDouble(this::estimateRowCount).sum();
-            case With _, BindReference _ -> estimateRowCount(node.getSecondInput());
+            case LogicalOperator.TopN topN
+            when topN.offset() == null && topN.limit() instanceof Literal count && !count.isNull() ->
+                Math.min(inputRowCount, (double) count.longValue());
+            case With with -> {
+                recordCommonTable(with, node.getInput());
+                yield estimateRowCount(node.getSecondInput());
+            }
+            case BindReference _ -> estimateRowCount(node.getSecondInput());
             default -> inputRowCount;
         };
     }

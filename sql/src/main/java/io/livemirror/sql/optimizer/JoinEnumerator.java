@@ -117,7 +117,7 @@ final class JoinEnumerator {
         Join join = rightJoin == null ? new Join(JoinType.INNER, conjuncts) : rightJoin;
         List<Expression> filter = rightJoin == null ? List.of() : conjuncts;
         double rowCount = estimator.estimateJoin(join.type(), left.rowCount, right.rowCount, join.conjuncts());
-        JoinType swappedType = left.rowCount < right.rowCount ? JoinReorderer.findSwappedType(join.type()) : null;
+        JoinType swappedType = left.rowCount < right.rowCount ? join.type().findSwappedType() : null;
         Candidate probe = swappedType == null ? left : right;
         Candidate build = swappedType == null ? right : left;
         boolean hasKey = !join.membershipTests().isEmpty()

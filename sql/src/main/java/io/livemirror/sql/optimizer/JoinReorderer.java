@@ -4,7 +4,6 @@ import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.With;
-import org.jspecify.annotations.Nullable;
 
 /** Chooses the order of each tree of joins, and makes the smaller input of each join its right one, the hash table. */
 record JoinReorderer(CardinalityEstimator estimator) {
@@ -22,16 +21,5 @@ record JoinReorderer(CardinalityEstimator estimator) {
             return reordered.withInputs(reordered.getSecondInput(), reordered.getInput());
         }
         return reordered;
-    }
-
-    /** Returns the type that gives the same rows for swapped inputs, or null if there is none. */
-    static @Nullable JoinType findSwappedType(JoinType type) {
-        return switch (type) {
-            case INNER -> JoinType.INNER;
-            case LEFT -> JoinType.RIGHT;
-            case SEMI -> JoinType.RIGHT_SEMI;
-            case ANTI -> JoinType.RIGHT_ANTI;
-            default -> null;
-        };
     }
 }

@@ -17,10 +17,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Converts a logical join to a hash join, or to an Apply if it is dependent. */
-final class JoinConverter {
-    private JoinConverter() {}
+record JoinConverter(PhysicalPlanner planner) {
 
-    static Layout convertJoin(LogicalNode node, Join join, ColumnSet required) {
+    Layout convertJoin(LogicalNode node, Join join, ColumnSet required) {
         if (node.isDependentJoin()) {
             return convertDependentJoin(node, join, required);
         }
@@ -95,11 +94,11 @@ final class JoinConverter {
                 : projection.buildLayout();
     }
 
-    private static ProjectionBuilder projectInput(LogicalNode input, ColumnSet columns) {
-        return new ProjectionBuilder(PhysicalPlanner.convertNode(input, columns), columns);
+    private ProjectionBuilder projectInput(LogicalNode input, ColumnSet columns) {
+        return new ProjectionBuilder(planner.convertNode(input, columns), columns);
     }
 
-    private static Layout convertDependentJoin(LogicalNode node, Join join, ColumnSet required) {
+    private Layout convertDependentJoin(LogicalNode node, Join join, ColumnSet required) {
         if (!join.membershipTests().isEmpty()) {
             throw new IllegalStateException("a dependent join has membershipTests=" + join.membershipTests());
         }

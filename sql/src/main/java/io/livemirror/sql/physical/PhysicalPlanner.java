@@ -7,6 +7,7 @@ import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.plan.AggregateCall;
 import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.plan.SortKey;
 import io.livemirror.execution.plan.WindowCall;
 import io.livemirror.execution.plan.WindowFrame;
@@ -41,8 +42,11 @@ import io.livemirror.sql.logical.LogicalOperator.Window;
 import io.livemirror.sql.logical.LogicalOperator.With;
 import io.livemirror.sql.logical.OperatorRewriter;
 import io.livemirror.sql.logical.WindowInvocation;
+import io.livemirror.sql.optimizer.CardinalityEstimator;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,17 +54,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a distributed logical plan. Each operator carries only the columns that its parents read. */
 public final class PhysicalPlanner {
-    private PhysicalPlanner() {}
+    private final CardinalityEstimator estimator = new CardinalityEstimator();
+    private final IdentityHashMap<PlanNode, Long> rowCounts = new IdentityHashMap<>();
+
+    /** Returns the estimated row counts of the converted nodes. It does not retain the logical plan. */
+    public PlanStatistics getEstimates() {
+        IdentityHashMap<PlanNode, Long> estimates = rowCounts;
+        return node -> estimates.containsKey(node) ? Map.of("Estimated rows", estimates.get(node)) : Map.of();
+    }
 
     /** Returns a plan whose columns are exactly {@code values}. */
-    public static PlanNode convertPlan(LogicalNode node, List<Expression> values) {
+    public PlanNode convertPlan(LogicalNode node, List<Expression> values) {
         ProjectionBuilder projection = new ProjectionBuilder(convertNode(node, ColumnSet.of(values)), ColumnSet.EMPTY);
         values.forEach(value -> projection.addValue(value, Layout.TEMPORARY_COLUMN_ID));
         return projection.buildPlan();
     }
 
     /** Returns a plan that has at least those outputs of {@code node} that are in {@code required}. */
-    static Layout convertNode(LogicalNode node, ColumnSet required) {
+    Layout convertNode(LogicalNode node, ColumnSet required) {
+        long rowCount = Math.round(estimator.estimateRowCount(node));
+        Layout layout = convertOperator(node, required);
+        rowCounts.put(layout.plan(), rowCount);
+        return layout;
+    }
+
+    private Layout convertOperator(LogicalNode node, ColumnSet required) {
         return switch (node.getOperator()) {
             case Scan scan -> convertScan(scan, List.of(), required);
             case Filter filter
@@ -79,7 +97,7 @@ public final class PhysicalPlanner {
                                                 .toList())
                                         .toList()),
                         values.columns());
-            case Join join -> JoinConverter.convertJoin(node, join, required);
+            case Join join -> new JoinConverter(this).convertJoin(node, join, required);
             case Aggregate aggregate -> convertAggregate(node, aggregate);
             case SetOperation operation ->
                 Layout.of(
@@ -164,7 +182,11 @@ public final class PhysicalPlanner {
                 addOperator(projection, projection.findOrAddValues(distinct.keys()), PlanNode.DistinctOn::new);
             case Exchange exchange -> addExchange(exchange, projection);
             case Gather gather -> projection.buildLayout().withPlan(createGather(gather, projection.buildPlan()));
-            case Broadcast _ -> projection.buildLayout().withPlan(new PlanNode.Broadcast(projection.buildPlan()));
+            case Broadcast broadcast ->
+                projection
+                        .buildLayout()
+                        .withPlan(new PlanNode.Broadcast(
+                                projection.buildPlan(), broadcast.probeRowCount(), broadcast.maySwapInputs()));
             default ->
                 throw new IllegalArgumentException("operator=" + node.getOperator() + " does not have one input");
         };
@@ -205,7 +227,7 @@ public final class PhysicalPlanner {
         return Layout.of(new PlanNode.TableScan(schema, columnIds, outputs.size(), filter, scan.sample()), outputs);
     }
 
-    private static Layout convertAggregate(LogicalNode node, Aggregate aggregate) {
+    private Layout convertAggregate(LogicalNode node, Aggregate aggregate) {
         LogicalNode input = aggregate.isTwoPhase() ? node.getInput().getInput() : node.getInput();
         Layout inputLayout = convertNode(input, node.getUsedColumns());
         ProjectionBuilder projection = new ProjectionBuilder(
@@ -264,7 +286,7 @@ public final class PhysicalPlanner {
                 OperatorRewriter.getDefinedColumns(window));
     }
 
-    private static List<PlanNode> convertInputs(LogicalNode node, List<List<Expression>> inputValues) {
+    private List<PlanNode> convertInputs(LogicalNode node, List<List<Expression>> inputValues) {
         return IntStream.range(0, inputValues.size())
                 .mapToObj(index -> convertPlan(node.getInputs().get(index), inputValues.get(index)))
                 .toList();

@@ -87,14 +87,16 @@ public final class CachingQueryPlanner implements QueryPlanner {
             int sourceCount = lookup.getSourceCount();
             LogicalNode plan = Optimizer.optimizePlan(
                     statement.query().plan(), ColumnSet.of(values), statement.allocator(), sourceCount);
-            plan = new Distributor(sourceCount, key.minExchangeRowCount).distributePlan(plan);
+            plan = new Distributor(sourceCount, key.minExchangeRowCount, lookup.hasLevel3()).distributePlan(plan);
             List<Relation.Column> columns = outputs.stream()
                     .map(column ->
                             new Relation.Column(column.name(), column.value().type()))
                     .toList();
-            PlanNode physicalPlan = PhysicalPlanner.convertPlan(plan, values);
+            PhysicalPlanner converter = new PhysicalPlanner();
+            PlanNode physicalPlan = converter.convertPlan(plan, values);
             statement.droppedColumns().forEach(column -> requireUnscanned(physicalPlan, column));
-            return new PlannedQuery(physicalPlan, columns, statement.parameterTypes(), statement.reads());
+            return new PlannedQuery(
+                    physicalPlan, columns, statement.parameterTypes(), statement.reads(), converter.getEstimates());
         } catch (StackOverflowError error) {
             // The parser bounds each text, but views and WITH queries nest texts within each other.
             throw new LivemirrorException(

@@ -33,9 +33,11 @@ final class PlanDependencies {
     private final Set<EnumCheck> enumChecks = new HashSet<>();
     private final Map<Integer, Long> rowCounts = new HashMap<>();
     private boolean hasSingleSource;
+    private boolean hasLevel3;
 
     /** Returns a lookup that records into this object, which does not retain {@code lookup}. */
     RelationLookup wrapLookup(RelationLookup lookup) {
+        hasLevel3 = lookup.hasLevel3();
         return wrapLookup(lookup, List.of());
     }
 
@@ -81,6 +83,11 @@ final class PlanDependencies {
                 hasSingleSource = sourceCount == 1;
                 return sourceCount;
             }
+
+            @Override
+            public boolean hasLevel3() {
+                return hasLevel3;
+            }
         };
     }
 
@@ -116,6 +123,6 @@ final class PlanDependencies {
                 return false;
             }
         }
-        return hasSingleSource == (lookup.getSourceCount() == 1);
+        return hasSingleSource == (lookup.getSourceCount() == 1) && hasLevel3 == lookup.hasLevel3();
     }
 }

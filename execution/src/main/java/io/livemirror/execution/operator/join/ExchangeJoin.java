@@ -4,20 +4,26 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.execution.exchange.ExchangeOperator;
 import io.livemirror.execution.exchange.ExchangePeers;
 import io.livemirror.execution.exchange.SharedKeys;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.execution.operator.LimitOperator;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.JoinKey;
+import io.livemirror.execution.plan.JoinType;
 import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNodes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +31,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one node's part of a {@link Join} whose inputs are both {@link Exchange}s. The nodes collect their right rows, and
  * then all make the same choice from those rows: to leave each shard key on its owner, to replicate the right rows, or to
- * partition both inputs by hash.
+ * partition both inputs by hash. If the right rows outnumber the left ones, against the estimates, the inputs are swapped.
  */
 public final class ExchangeJoin {
+    /** Moving this many left rows costs as much as sending one copy of a right row and indexing it. */
+    public static final int REPLICATION_COST_RATIO = 3;
+
     /** The size of all nodes' key sets, if they serve only as a runtime filter. */
     private static final long MAX_FILTER_BYTES = 24 << 20;
 
@@ -65,7 +74,17 @@ public final class ExchangeJoin {
         List<ColumnFilter> filters = ExchangeOperator.selectSharedFilters(outputFilters);
         try (HashJoin join = new HashJoin(node, context)) {
             RowBuffer rows = join.collectRightRows(right, filters);
-            if (isReplicated(rows)) {
+            long minSwappedRowCount = ((Exchange) node.left()).maxReplicatedRowCount();
+            long rowCount = minSwappedRowCount > 0 || (hasKeys() && maxReplicatedRowCount > 0)
+                    ? sumOverNodes(rows.getRowCount())
+                    : 0;
+            if (minSwappedRowCount > 0
+                    && rowCount > minSwappedRowCount
+                    && tryJoinSwapped(left, rows, rowCount, sinkFactory)) {
+                return;
+            }
+            if (!hasKeys()
+                    || (maxReplicatedRowCount > 0 && rowCount * (peers.getNodeCount() - 1) <= maxReplicatedRowCount)) {
                 join.buildTable(rightExchange.replicateRows(rows.drainRows()), List.of());
                 join.probeTable(left, filters, sinkFactory);
                 return;
@@ -83,14 +102,65 @@ public final class ExchangeJoin {
         }
     }
 
-    private boolean isReplicated(RowBuffer rows) {
-        return rightExchange.keys().columns().isEmpty()
-                || (maxReplicatedRowCount > 0
-                        && peers.shareValues(rows.getRowCount()).stream()
-                                                .mapToLong(values -> values[0])
-                                                .sum()
-                                        * (peers.getNodeCount() - 1)
-                                <= maxReplicatedRowCount);
+    private boolean hasKeys() {
+        return !rightExchange.keys().columns().isEmpty();
+    }
+
+    private long sumOverNodes(long value) {
+        return peers.shareValues(value).stream().mapToLong(values -> values[0]).sum();
+    }
+
+    /** Makes the left rows the hash table if they are fewer than half of the right ones. Otherwise all nodes return false. */
+    private boolean tryJoinSwapped(
+            RowProducer left, RowBuffer rightRows, long rightRowCount, Supplier<BatchSink> sinkFactory) {
+        JoinType swappedType = node.type().findSwappedType();
+        // A node that stops an input early would leave the others waiting in its exchanges.
+        if (swappedType == null
+                || (!hasKeys() && !swappedType.canReplicateRight())
+                || PlanNodes.hasExchange(((Exchange) node.left()).input())) {
+            return false;
+        }
+        long maxRowCount = rightRowCount / 2;
+        try (RowBuffer leftRows = new RowBuffer(definition.leftTypes, context)) {
+            new LimitOperator(0, maxRowCount, KeyColumns.ofAllColumns(List.of()))
+                    .produceRows(left, context, leftRows::createSink);
+            if (sumOverNodes(leftRows.getRowCount()) >= maxRowCount) {
+                return false;
+            }
+            context.addCounter("Nodes that swapped the inputs", 1);
+            new ExchangeJoin(swapInputs(swappedType, rightRowCount), peers, context)
+                    .produceRows(rightRows.drainRows(), leftRows.drainRows(), List.of(), sinkFactory);
+            return true;
+        }
+    }
+
+    private Join swapInputs(JoinType swappedType, long rightRowCount) {
+        Exchange left = (Exchange) node.left();
+        Exchange right = (Exchange) node.right();
+        int leftCount = definition.leftTypes.size();
+        int rightCount = definition.rightTypes.size();
+        IntUnaryOperator swapColumn = column -> column < leftCount ? column + rightCount : column - leftCount;
+        Expression condition = node.condition();
+        return new Join(
+                new Exchange(right.input(), right.keyColumns(), List.of(), 0, 0),
+                new Exchange(
+                        left.input(),
+                        left.keyColumns(),
+                        List.of(),
+                        0,
+                        swappedType.canReplicateRight() ? rightRowCount / REPLICATION_COST_RATIO : 0),
+                swappedType,
+                node.keys().stream()
+                        .map(key -> new JoinKey(key.rightColumn(), key.leftColumn(), key.nullMode()))
+                        .toList(),
+                condition == null ? null : Expressions.remapColumns(condition, swapColumn),
+                swappedType.hasLeftColumns() && swappedType.hasRightColumns()
+                        ? Arrays.stream(definition.outputColumns)
+                                .map(swapColumn)
+                                .boxed()
+                                .toList()
+                        : node.outputColumns(),
+                false);
     }
 
     /** Returns filters that accept every left row with a match on any node. */
