@@ -31,6 +31,7 @@
     <module>session</module>
     <module>pgwire</module>
     <module>server</module>
+    <module>connector-runtime</module>
     <module>connector-postgres</module>
     <module>workload</module>
     <module>connector-trino</module>

@@ -12,12 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.livemirror</groupId>
-      <artifactId>livemirror-client</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.livemirror</groupId>
-      <artifactId>livemirror-definition</artifactId>
+      <artifactId>livemirror-connector-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -35,7 +35,9 @@ class ModuleDependencyTest {
                         "definition",
                         "session",
                         "pgwire",
-                        "server");
+                        "server",
+                        "connector-runtime",
+                        "connector-postgres");
         for (int index = 0; index < modules.size(); index++) {
             String module = modules.get(index);
             assertThat(findMatches(

@@ -9,25 +9,28 @@ import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.cluster.connector.SourceFollower;
 import io.livemirror.cluster.query.QueryRequest;
-import io.livemirror.connector.postgres.schema.MappingState;
-import io.livemirror.connector.postgres.schema.MappingStore;
-import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.schema.TextColumnMigration;
-import io.livemirror.connector.postgres.session.ConnectorContext;
 import io.livemirror.connector.postgres.session.FinishedTextMigration;
-import io.livemirror.connector.postgres.session.MirrorReader;
+import io.livemirror.connector.postgres.session.PostgresDatabase;
 import io.livemirror.connector.postgres.session.PostgresSourceOptions;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.Publication;
-import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SchemaAdvisor;
+import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.connector.postgres.source.SessionConnections;
 import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.connector.postgres.source.UnpublishedTables;
+import io.livemirror.connector.runtime.schema.MappingState;
+import io.livemirror.connector.runtime.schema.MappingStore;
+import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.connector.runtime.session.ConnectorContext;
+import io.livemirror.connector.runtime.session.MirrorReader;
+import io.livemirror.connector.runtime.session.SessionRunner;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -134,11 +137,12 @@ final class PostgresConnector implements SourceConnector {
         SessionConnections connections = new SessionConnections(server);
         try (SourceConnection control = connections.connect(Purpose.CONTROL);
                 SourceConnection replication = connections.connect(Purpose.REPLICATION)) {
-            MappingState state = new MappingStore(services.objectStore(), sourceId).findNewestState();
+            MappingState state =
+                    ServerIdentity.createStore(services.objectStore(), sourceId).findNewestState();
             if (state != null
                     && !origin.isPaused(catalogs.getCatalog())
-                    && state.identity().slotGeneration() == origin.generation()) {
-                state.identity().requirePosition(replication, 0);
+                    && ServerIdentity.fromState(state).slotGeneration() == origin.generation()) {
+                ServerIdentity.fromState(state).requirePosition(replication, 0);
                 getSlot(sourceId, origin).requireChangesAfter(control, Long.MAX_VALUE);
             }
         } catch (SQLException exception) {
@@ -163,7 +167,8 @@ final class PostgresConnector implements SourceConnector {
     public Set<String> readUnpublishedNames(int sourceId, SourceOrigin origin) {
         SourceServer server = getServer(origin);
         try (SourceConnection connection = server.connect(Purpose.CONTROL)) {
-            MappingState state = new MappingStore(services.objectStore(), sourceId).findNewestState();
+            MappingState state =
+                    ServerIdentity.createStore(services.objectStore(), sourceId).findNewestState();
             return UnpublishedTables.readAllNames(
                     connection,
                     state == null
@@ -188,7 +193,7 @@ final class PostgresConnector implements SourceConnector {
             return;
         }
         try {
-            MappingStore store = new MappingStore(services.objectStore(), sourceId);
+            MappingStore store = ServerIdentity.createStore(services.objectStore(), sourceId);
             MappingState state = current == null ? null : store.findNewestState();
             if (state != null) {
                 catalogs.update(editor -> TextColumnMigration.markFinishedColumns(state, editor));
@@ -224,20 +229,20 @@ final class PostgresConnector implements SourceConnector {
 
     @Override
     public SourceFollower followSource(int sourceId, String sourceName, SourceOrigin origin) {
-        return new PostgresFollower(
-                sourceId,
-                sourceName,
-                () -> new ConnectorContext(
-                        sourceId,
-                        sourceName,
-                        new SessionConnections(getServer(origin)),
-                        PostgresSourceOptions.parse(origin.options()),
-                        getSlot(sourceId, origin),
-                        catalogs,
-                        services.log(),
-                        mirror,
-                        new MappingStore(services.objectStore(), sourceId),
-                        services.spoolDirectory()));
+        return new SessionRunner(sourceId, sourceName, () -> {
+            PostgresSourceOptions options = PostgresSourceOptions.parse(origin.options());
+            return new ConnectorContext(
+                    sourceId,
+                    sourceName,
+                    origin.generation(),
+                    options.common(),
+                    new PostgresDatabase(getServer(origin), options.publicationName(), getSlot(sourceId, origin)),
+                    catalogs,
+                    services.log(),
+                    mirror,
+                    ServerIdentity.createStore(services.objectStore(), sourceId),
+                    services.spoolDirectory());
+        });
     }
 
     private SourceServer getServer(SourceOrigin origin) {

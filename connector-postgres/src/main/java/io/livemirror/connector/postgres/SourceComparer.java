@@ -3,9 +3,10 @@ package io.livemirror.connector.postgres;
 import static io.livemirror.connector.postgres.source.SourceConnection.quoteName;
 
 import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.connector.postgres.source.PublishedColumn;
-import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.TableQueries;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.Checksums;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.function.TextHash;
@@ -79,8 +80,8 @@ public final class SourceComparer {
                                 : "::" + type));
             }
         }
-        String sourceQuery =
-                "SELECT %s FROM (%s) published".formatted(String.join(", ", sourceItems), table.formatQuery(source));
+        String sourceQuery = "SELECT %s FROM (%s) published"
+                .formatted(String.join(", ", sourceItems), TableQueries.formatQuery(table, source));
         String mirrorQuery = "SELECT %s FROM %s".formatted(String.join(", ", mirrorItems), target.name);
         BitSet differentBuckets = new BitSet();
         differentBuckets.set(0, BUCKET_COUNT);
@@ -129,7 +130,7 @@ public final class SourceComparer {
 
     private void beginSnapshots(PublishedTable table, String mirrorQuery) throws SQLException {
         source.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lc_monetary TO DEFAULT; LOCK "
-                + table.formatRelation() + " IN ACCESS SHARE MODE");
+                + TableQueries.formatRelation(table) + " IN ACCESS SHARE MODE");
         beginMirrorTransaction("REPEATABLE READ", mirrorQuery + " LIMIT 1");
     }
 

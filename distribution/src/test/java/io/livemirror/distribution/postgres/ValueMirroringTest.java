@@ -3,9 +3,9 @@ package io.livemirror.distribution.postgres;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.connector.postgres.decode.RowShape;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.runtime.table.RowShape;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import java.util.List;

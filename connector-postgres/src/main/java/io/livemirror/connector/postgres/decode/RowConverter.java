@@ -1,5 +1,8 @@
 package io.livemirror.connector.postgres.decode;
 
+import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.RowShape;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -13,6 +16,7 @@ import io.livemirror.protocol.change.ChangeRow;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Converts the tuples of one shape to rows of a mirrored table. Immutable. */
@@ -48,6 +52,25 @@ public final class RowConverter {
                             shape.columns().get(index).typeOid(),
                             schema.columns().get(columnIndexes[index]).type());
         }
+    }
+
+    public static RowConverter createConverter(TableMapping mapping, TableMapping.Layout layout, TableSchema schema) {
+        return new RowConverter(
+                layout.shape(),
+                layout.columnNumbers().stream()
+                        .mapToInt(mapping::findFilledColumnId)
+                        .toArray(),
+                schema);
+    }
+
+    public static RowConverter createConverter(
+            TableMapping mapping, List<PublishedColumn> columns, TableSchema schema) {
+        return createConverter(
+                mapping,
+                new TableMapping.Layout(
+                        PublishedColumn.createShape(columns),
+                        columns.stream().map(PublishedColumn::number).toList()),
+                schema);
     }
 
     public TableSchema getSchema() {

@@ -1,4 +1,4 @@
-/** The mapping from published tables to mirrored tables, and its changes. */
+/** Repairs of stored mappings after a server's history has diverged, and after an upgrade. */
 @NullMarked
 package io.livemirror.connector.postgres.schema;
 

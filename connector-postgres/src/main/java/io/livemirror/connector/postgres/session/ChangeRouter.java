@@ -1,12 +1,16 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.decode.ChangeDecoder;
-import io.livemirror.connector.postgres.decode.RowShape;
-import io.livemirror.connector.postgres.schema.MemberConditions;
-import io.livemirror.connector.postgres.schema.RemovedRange;
+import io.livemirror.connector.postgres.decode.MessageFields;
 import io.livemirror.connector.postgres.session.StreamedRelation.Target;
+import io.livemirror.connector.postgres.source.KeyOrder;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.connector.runtime.schema.MemberConditions;
+import io.livemirror.connector.runtime.session.ChangeApplier;
+import io.livemirror.connector.runtime.session.FollowedTable;
+import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.session.LoadedPrefix;
+import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
@@ -19,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.WeakHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +32,13 @@ import org.jspecify.annotations.Nullable;
 final class ChangeRouter {
     private static final ByteBuffer NO_BODY = ByteBuffer.allocate(0);
 
-    private final ConnectorContext context;
+    private final PostgresContext context;
     private final FollowedTables tables;
     private final SchemaWatcher watcher;
     private final SessionScope scope;
     private final MessageQueue messages;
+    private final ChangeApplier applier;
+    private final Map<LoadedPrefix, KeyOrder> keyOrders = new WeakHashMap<>();
     private final Int2ObjectHashMap<StreamedRelation> relations = new Int2ObjectHashMap<>();
     /** The relations with changes that a query of the mirror may not see yet. */
     private final IntHashSet recentlyChangedOids = new IntHashSet();
@@ -41,7 +48,7 @@ final class ChangeRouter {
     private @Nullable SourceConnection evaluationConnection;
 
     ChangeRouter(
-            ConnectorContext context,
+            PostgresContext context,
             FollowedTables tables,
             SchemaWatcher watcher,
             SessionScope scope,
@@ -51,6 +58,7 @@ final class ChangeRouter {
         this.watcher = watcher;
         this.scope = scope;
         this.messages = messages;
+        applier = new ChangeApplier(tables, this::testKeys, watcher::followMirroredTables);
     }
 
     void readRelation(ByteBuffer message) {
@@ -83,16 +91,17 @@ final class ChangeRouter {
         }
         for (Target target : relation.getTargets(tables)) {
             FollowedTable table = target.table();
-            if ((partition != null && !partition.isPartitionOf(table.mapping.source()))
+            if ((partition != null
+                            && !partition.isPartitionOf(table.getMapping().source()))
                     || hasUnknownLabel
-                    || relation.isAmbiguous(table.mapping, xid)) {
-                deliverChange(table, null, xid, type, NO_BODY);
+                    || relation.isAmbiguous(table.getMapping(), xid)) {
+                applier.applyChange(table, null, xid, type, NO_BODY);
             }
             if (table.receivesChanges()) {
                 ByteBuffer body =
                         target.generated() == null ? message.duplicate() : evaluateChange(target, xid, type, message);
                 if (body != null) {
-                    deliverChange(table, target.decoder(), xid, type, body);
+                    applier.applyChange(table, target.decoder(), xid, type, body);
                 }
             }
         }
@@ -101,7 +110,7 @@ final class ChangeRouter {
     /** Fails the tables of a change that the stream could not read. */
     void rejectChange(int xid, ByteBuffer message) throws SQLException, InterruptedException {
         List<FollowedTable> failed = tables.findTables(getCheckedRelation(xid, message.getInt()).oid);
-        String cause = RowShape.readString(message);
+        String cause = MessageFields.readString(message);
         lastDescribed = null;
         // Each failure doubles the delay of the next load, so a table that already waits for one ignores the change.
         failed.stream().filter(FollowedTable::receivesChanges).forEach(table -> tables.failTable(table, cause));
@@ -120,13 +129,13 @@ final class ChangeRouter {
                 .distinct()
                 .toList()) {
             tables.recordChange(table);
-            Set<Long> streamedOids = table.mapping.source().getStreamedOids();
-            if (table.load != null || table.prefix != null) {
+            Set<Long> streamedOids = table.getMapping().source().getStreamedOids();
+            if (table.isLoading()) {
                 // The load's lock keeps a TRUNCATE out while it copies, so this one is nearly always in its snapshot.
-                deliverChange(table, null, xid, (byte) 'T', NO_BODY);
-            } else if (table.mapping.isLoaded() && oids.containsAll(streamedOids)) {
-                tables.log.getTransaction().truncate(Objects.requireNonNull(table.schema));
-            } else if (table.mapping.isLoaded()) {
+                applier.applyChange(table, null, xid, (byte) 'T', NO_BODY);
+            } else if (table.getMapping().isLoaded() && oids.containsAll(streamedOids)) {
+                tables.log.getTransaction().truncate(table.getSchema());
+            } else if (table.getMapping().isLoaded()) {
                 truncateMembers(
                         table, oids.stream().filter(streamedOids::contains).toList());
             }
@@ -141,7 +150,8 @@ final class ChangeRouter {
     private void truncateMembers(FollowedTable table, List<Long> oids) {
         StringJoiner conditions = new StringJoiner(" OR ");
         for (long oid : oids) {
-            String condition = MemberConditions.formatCondition(table.mapping, table.mapping.source(), oid);
+            String condition = MemberConditions.formatCondition(
+                    table.getMapping(), table.getMapping().source(), oid);
             if (condition == null || !hasHeartbeat || recentlyChangedOids.contains((int) oid)) {
                 tables.invalidateTable(
                         table, "a partition or a child was truncated, and its rows cannot be identified");
@@ -171,50 +181,20 @@ final class ChangeRouter {
         return relation;
     }
 
-    private void deliverChange(
-            FollowedTable table, @Nullable ChangeDecoder decoder, int xid, byte type, ByteBuffer body)
-            throws IOException, SQLException {
-        if (table.prefix != null) {
-            applyToPrefix(table, table.prefix, decoder, type, body);
-        }
-        if (table.load != null) {
-            table.load.deferChange(new ChangeSpool.Change(xid, decoder, type, body));
-        } else if (table.mapping.isLoaded() && decoder == null) {
-            tables.invalidateTable(
-                    table,
-                    "a change has columns, a key, a partition or an enum label that existed only between two readings of the catalog");
-        } else if (table.mapping.isLoaded() && decoder != null) {
-            try {
-                if (prepareRemovedRanges(table, decoder, type, body)) {
-                    tables.recordChange(table);
-                    decoder.decodeChange(type, body, tables.log.getTransaction());
-                }
-            } catch (LivemirrorException exception) {
-                tables.failTable(table, exception.getMessage());
-            }
-        }
-    }
-
-    private void applyToPrefix(
-            FollowedTable table, LoadedPrefix prefix, @Nullable ChangeDecoder decoder, byte type, ByteBuffer body)
-            throws SQLException {
-        if (decoder == null) {
-            tables.invalidateTable(table, "it was altered or truncated during its load");
-            return;
-        }
+    private @Nullable Map<List<String>, Boolean> testKeys(
+            FollowedTable table, LoadedPrefix prefix, List<List<String>> firstKeys) throws SQLException {
         SourceConnection connection = getEvaluationConnection();
-        List<List<String>> keys = decoder.readKeys(type, body);
-        Set<List<String>> untestedKeys = prefix.hasTestedKeys(keys) ? Set.of() : listNextKeys(table, keys);
+        Set<List<String>> keys = listNextKeys(table, firstKeys);
         try {
-            if (!untestedKeys.isEmpty()) {
-                prefix.testKeys(connection, table.mapping.source(), untestedKeys);
+            KeyOrder order = keyOrders.get(prefix);
+            if (order == null) {
+                order = new KeyOrder(connection, table.getMapping().source());
+                keyOrders.put(prefix, order);
             }
-            if (decoder.decodeChange(
-                    type, body.duplicate(), tables.log.getTransaction(), prefix::containsKey, table.incompleteKeys)) {
-                tables.recordIncompleteKeys(table, prefix);
-            }
+            return order.testKeys(connection, prefix.getRange(), keys);
         } catch (SQLException | LivemirrorException failure) {
             failAfterQuery(table, connection, failure);
+            return null;
         }
     }
 
@@ -242,38 +222,7 @@ final class ChangeRouter {
             throws SQLException {
         // A lost connection throws here, and ends the session instead of the table.
         connection.execute("SELECT");
-        tables.failTable(table, SourceSession.describeFailure(context, failure));
-    }
-
-    /** Handles a change to a row in a range that is still being deleted. Returns whether the change must be applied. */
-    private boolean prepareRemovedRanges(FollowedTable table, ChangeDecoder decoder, byte type, ByteBuffer body)
-            throws SQLException {
-        List<RemovedRange> ranges = table.mapping.removedRanges();
-        if (ranges.isEmpty()) {
-            return true;
-        }
-        long value = decoder.readKeyValue(
-                type, body.duplicate(), ranges.getFirst().range().columnId());
-        for (RemovedRange removed : ranges) {
-            if (value < removed.range().lower() || value > removed.range().upper()) {
-                continue;
-            }
-            tables.revertibleDdl.recordEffect();
-            boolean followsRemoval = tables.getStreamLsn() >= removed.lsn();
-            if (followsRemoval
-                    && (tables.getHeartbeatMicros() >= removed.fromMicros() || tables.exposeChanges(table))) {
-                // The mask cannot tell new rows from old ones, so the old ones must go now.
-                tables.purger.deleteRows(table, removed.condition());
-                tables.finishRange(table, removed);
-                watcher.followMirroredTables();
-                continue;
-            }
-            if (followsRemoval || removed.hasSuccessor()) {
-                tables.invalidateTable(table, "a row can belong to a removed partition or to its successor");
-            }
-            return false;
-        }
-        return table.mapping.isLoaded();
+        tables.failTable(table, context.source().describeFailure(failure));
     }
 
     /** Returns the change with its generated values, or null if the table has failed. */

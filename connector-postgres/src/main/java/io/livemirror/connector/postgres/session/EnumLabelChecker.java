@@ -1,9 +1,9 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.decode.TextTuple;
-import io.livemirror.connector.postgres.schema.TableMapping.Layout;
-import io.livemirror.connector.postgres.source.PublishedColumn;
-import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.runtime.schema.TableMapping.Layout;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;

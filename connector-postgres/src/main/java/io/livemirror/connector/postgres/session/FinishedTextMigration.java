@@ -8,13 +8,14 @@ import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.cluster.query.SnapshotRules;
 import io.livemirror.cluster.query.StatementRestartException;
-import io.livemirror.connector.postgres.schema.ColumnTypeMerger;
-import io.livemirror.connector.postgres.schema.MappingState;
-import io.livemirror.connector.postgres.schema.MappingStore;
 import io.livemirror.connector.postgres.schema.TextColumnMigration;
+import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
 import io.livemirror.connector.postgres.source.SourceTypes;
+import io.livemirror.connector.runtime.schema.ColumnTypeMerger;
+import io.livemirror.connector.runtime.schema.MappingState;
+import io.livemirror.connector.runtime.session.MirrorReader;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -174,7 +175,8 @@ public final class FinishedTextMigration implements AutoCloseable {
         Set<Integer> mappedIds = new HashSet<>(catalog.bindings().origins().keySet());
         for (SourceDefinition source : catalog.sources().values()) {
             MappingState state = source.origin() != null && !source.finished() && isUnbound(catalog, source)
-                    ? new MappingStore(services.objectStore(), source.id()).findNewestState()
+                    ? ServerIdentity.createStore(services.objectStore(), source.id())
+                            .findNewestState()
                     : null;
             if (state != null) {
                 state.tables().values().forEach(mapping -> mappedIds.add(mapping.tableId()));

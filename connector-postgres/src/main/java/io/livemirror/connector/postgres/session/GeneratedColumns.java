@@ -1,13 +1,15 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.decode.TextTuple;
-import io.livemirror.connector.postgres.schema.TableMapping.Layout;
 import io.livemirror.connector.postgres.source.CopyStream;
 import io.livemirror.connector.postgres.source.EvaluationChecker;
 import io.livemirror.connector.postgres.source.ObjectNames;
-import io.livemirror.connector.postgres.source.PublishedColumn;
-import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.TableQueries;
+import io.livemirror.connector.runtime.schema.TableMapping.Layout;
+import io.livemirror.connector.runtime.table.NameVersions;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.nio.ByteBuffer;
@@ -271,7 +273,7 @@ final class GeneratedColumns {
 
     /** Returns whether a query reads or prints a value of a type such as regclass, and so changes the search path. */
     private boolean usesObjectNames() {
-        return streamUsedNumbers().anyMatch(number -> ObjectNames.hasNames(table, number));
+        return streamUsedNumbers().anyMatch(number -> NameVersions.hasNames(table, number));
     }
 
     private Stream<Integer> streamUsedNumbers() {
@@ -404,7 +406,8 @@ final class GeneratedColumns {
                 .map(key -> getColumn(key.number()).formatEquality(formatLiteral(key.number())))
                 .collect(Collectors.joining(
                         " AND ",
-                        "(SELECT %s FROM %s t WHERE ".formatted(getColumn(number).name, table.formatRelation()),
+                        "(SELECT %s FROM %s t WHERE "
+                                .formatted(getColumn(number).name, TableQueries.formatRelation(table)),
                         ")"));
     }
 
@@ -415,7 +418,7 @@ final class GeneratedColumns {
     private String formatLiteral(int number, @Nullable String text) {
         String literal = SourceConnection.quoteLiteral(text);
         // A name must be resolved at execution, under the search path that printed it.
-        return (ObjectNames.hasNames(table, number)
+        return (NameVersions.hasNames(table, number)
                         ? "(SELECT %s::text WHERE %s)".formatted(literal, ObjectNames.SET_SEARCH_PATH)
                         : literal)
                 + "::" + getColumn(number).type;
@@ -491,7 +494,8 @@ final class GeneratedColumns {
             conditions.add("t.tableoid = i.\".tableoid\"");
         }
         return "LEFT JOIN LATERAL (SELECT %s FROM %s t WHERE %s LIMIT 1) c ON true"
-                .formatted(items, isTableLocked ? formatEmptyRelation() : table.formatRelation(), conditions);
+                .formatted(
+                        items, isTableLocked ? formatEmptyRelation() : TableQueries.formatRelation(table), conditions);
     }
 
     private String formatEmptyRelation() {

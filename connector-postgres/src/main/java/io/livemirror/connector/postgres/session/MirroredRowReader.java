@@ -1,8 +1,10 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.schema.Purge;
-import io.livemirror.connector.postgres.source.PublishedColumn;
-import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.runtime.schema.Purge;
+import io.livemirror.connector.runtime.session.FollowedTable;
+import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -18,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,12 +28,12 @@ import java.util.stream.IntStream;
 final class MirroredRowReader implements UnchangedValues.RowReader {
     private static final long MAX_CHARACTER_COUNT = 16 << 20;
 
-    private final ConnectorContext context;
+    private final PostgresContext context;
     private final FollowedTables tables;
     private final FollowedTable table;
     private long characterCount;
 
-    MirroredRowReader(ConnectorContext context, FollowedTables tables, FollowedTable table) {
+    MirroredRowReader(PostgresContext context, FollowedTables tables, FollowedTable table) {
         this.context = context;
         this.tables = tables;
         this.table = table;
@@ -40,12 +41,12 @@ final class MirroredRowReader implements UnchangedValues.RowReader {
 
     @Override
     public Map<List<String>, Map<Integer, String>> readRows(Set<List<String>> keys, Set<Integer> columnNumbers) {
-        PublishedTable source = table.mapping.source();
+        PublishedTable source = table.getMapping().source();
         List<Integer> numbers = new ArrayList<>();
         source.listKeyColumns().forEach(column -> numbers.add(column.number()));
         int keyLength = numbers.size();
         numbers.addAll(columnNumbers);
-        if (!table.mapping.isLoaded()
+        if (!table.getMapping().isLoaded()
                 || source.hierarchy().hasMemberKeys()
                 || !columnNumbers.stream().allMatch(this::hasSourceText)
                 || !tables.exposeChanges(table)) {
@@ -53,10 +54,11 @@ final class MirroredRowReader implements UnchangedValues.RowReader {
         }
         Map<List<String>, Map<Integer, String>> rows = new HashMap<>();
         try {
-            context.mirror()
+            context.source()
+                    .mirror()
                     .readRows(
-                            Objects.requireNonNull(table.schema),
-                            context.sourceName(),
+                            table.getSchema(),
+                            context.source().sourceName(),
                             numbers.stream().map(this::formatColumn).collect(Collectors.joining(", ")),
                             formatFilter(keys, numbers.subList(0, keyLength)),
                             tables.getHeartbeatMicros(),
@@ -97,9 +99,9 @@ final class MirroredRowReader implements UnchangedValues.RowReader {
 
     /** A wider type can have another text, and that of money depends on the source's locale. */
     private boolean hasSourceText(int number) {
-        TableSchema schema = Objects.requireNonNull(table.schema);
-        PublishedColumn column = table.mapping.source().findColumn(number);
-        int index = schema.findColumnIndex(table.mapping.findFilledColumnId(number));
+        TableSchema schema = table.getSchema();
+        PublishedColumn column = table.getMapping().source().findColumn(number);
+        int index = schema.findColumnIndex(table.getMapping().findFilledColumnId(number));
         return column != null
                 && index >= 0
                 && schema.columns().get(index).type().equals(column.type())
@@ -117,6 +119,6 @@ final class MirroredRowReader implements UnchangedValues.RowReader {
     }
 
     private String formatColumn(int number) {
-        return Purge.formatColumnName(table.mapping.findFilledColumnId(number));
+        return Purge.formatColumnName(table.getMapping().findFilledColumnId(number));
     }
 }

@@ -1,20 +1,17 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.runtime.session.SourceOptions;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/**
- * The options of a source FROM POSTGRES.
- *
- * @param loadRowsPerSecond 0 for no limit
- */
-public record PostgresSourceOptions(
-        String publicationName, int loadConnectionCount, long loadRowsPerSecond, long heartbeatIntervalMicros) {
+/** The options of a source FROM POSTGRES. */
+public record PostgresSourceOptions(String publicationName, SourceOptions common) {
     public static final String PUBLICATION = "publication";
     public static final List<String> NAMES =
-            List.of(PUBLICATION, "load_connections", "load_rows_per_second", "heartbeat_interval_ms");
+            Stream.concat(Stream.of(PUBLICATION), SourceOptions.NAMES.stream()).toList();
 
     public static PostgresSourceOptions parse(Map<String, String> options) {
         String publicationName = options.get(PUBLICATION);
@@ -23,26 +20,6 @@ public record PostgresSourceOptions(
                     SqlState.SYNTAX_ERROR,
                     "a source FROM POSTGRES needs PUBLICATION 'name', or --publication in a command");
         }
-        return new PostgresSourceOptions(
-                publicationName,
-                parseInteger(options, "load_connections", 2, 1, 32),
-                parseInteger(options, "load_rows_per_second", 0, 0, 999_999_999),
-                parseInteger(options, "heartbeat_interval_ms", 10, 1, 10_000) * 1000L);
-    }
-
-    /** Returns the shortest time in which a load may copy {@code rowCount} rows. */
-    long computeLoadNanos(long rowCount) {
-        return loadRowsPerSecond == 0 ? 0 : (long) (rowCount * 1e9 / loadRowsPerSecond);
-    }
-
-    private static int parseInteger(
-            Map<String, String> options, String name, int defaultValue, int minimum, int maximum) {
-        String text = options.getOrDefault(name, Integer.toString(defaultValue));
-        if (!text.matches("\\d{1,9}") || Integer.parseInt(text) < minimum || Integer.parseInt(text) > maximum) {
-            throw new LivemirrorException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "source option %s = %s is not an integer from %d to %d".formatted(name, text, minimum, maximum));
-        }
-        return Integer.parseInt(text);
+        return new PostgresSourceOptions(publicationName, SourceOptions.parse(options));
     }
 }

@@ -1,8 +1,8 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.core.error.LivemirrorException;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -32,7 +32,8 @@ final class PublicationReader {
         // A table with a problem can be left from an earlier publication.
         followedOid = mappings.stream()
                 .filter(mapping -> mapping.problem() == null)
-                .mapToLong(mapping -> mapping.source().getPublicationOid())
+                .mapToLong(
+                        mapping -> Long.parseLong(mapping.source().membership().split(":", 2)[0]))
                 .findFirst()
                 .orElse(0);
         name = resolveName();

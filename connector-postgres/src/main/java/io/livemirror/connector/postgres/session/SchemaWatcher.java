@@ -1,18 +1,23 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.schema.MemberSizes;
 import io.livemirror.connector.postgres.source.ColumnHistory;
 import io.livemirror.connector.postgres.source.DdlLocks;
 import io.livemirror.connector.postgres.source.EnumLabels;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.Publication;
-import io.livemirror.connector.postgres.source.PublishedColumn;
-import io.livemirror.connector.postgres.source.PublishedTable;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.TransientMemberDetector;
 import io.livemirror.connector.postgres.source.XidSnapshot;
+import io.livemirror.connector.runtime.schema.MemberSizes;
+import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.session.RevertibleDdl;
+import io.livemirror.connector.runtime.session.SessionScope;
+import io.livemirror.connector.runtime.session.UnpublishedTableRecorder;
+import io.livemirror.connector.runtime.table.NameVersions;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -39,7 +44,7 @@ final class SchemaWatcher {
     private static final String LOCK_NOT_AVAILABLE = "55P03";
     private static final int MAX_DEFERRED_READING_COUNT = 16;
 
-    private final ConnectorContext context;
+    private final PostgresContext context;
     private final FollowedTables tables;
     private final SessionScope scope;
     /** Reads are serialized on this connection's monitor and numbered, so that an older one never undoes a newer one. */
@@ -79,10 +84,20 @@ final class SchemaWatcher {
     /** Whether the last check met a commit that was not visible yet, as most do under synchronous replication. */
     private boolean hasSlowCommits;
 
-    private record Reading(long number, Publication publication) {}
+    private record Reading(long number, Publication publication) implements RevertibleDdl.ReadingPosition {
+        @Override
+        public boolean includesTransaction(long xid) {
+            return publication.version().snapshot().includesTransaction((int) xid);
+        }
+
+        @Override
+        public boolean followsBoundary(long lsn, long micros) {
+            return publication.version().followsBoundary(lsn, micros);
+        }
+    }
 
     SchemaWatcher(
-            ConnectorContext context,
+            PostgresContext context,
             FollowedTables tables,
             SessionScope scope,
             SourceConnection connection,
@@ -92,7 +107,7 @@ final class SchemaWatcher {
         this.scope = scope;
         this.connection = connection;
         this.reader = reader;
-        unpublishedTables = new UnpublishedTableRecorder(context);
+        unpublishedTables = new UnpublishedTableRecorder(context.source(), new TableLookup(connection));
         memberDetector = new TransientMemberDetector(context.slot().name());
     }
 
@@ -177,7 +192,7 @@ final class SchemaWatcher {
     /** Records that the stream has reached a commit or a heartbeat. The caller holds the lock. */
     void recordBoundary(long lsn, long micros) {
         tables.revertibleDdl.recordBoundary(lsn, micros);
-        isCheckDue |= checked == null || !checked.publication.version().followsBoundary(lsn, micros);
+        isCheckDue |= checked == null || !checked.followsBoundary(lsn, micros);
     }
 
     /**
@@ -191,7 +206,8 @@ final class SchemaWatcher {
                 tables.guardTables(publication, measureMembers(publication));
             }
             synchronized (connection) {
-                unpublishedTables.recordTables(connection, publication);
+                unpublishedTables.recordTables(
+                        publication.tables(), publication.version().snapshotText());
             }
             while (!detections.isEmpty()) {
                 TransientMemberDetector.Detection detection = detections.remove();
@@ -231,7 +247,7 @@ final class SchemaWatcher {
     void followMirroredTables() throws SQLException {
         if (applied != null
                 && (tables.needsReconciliation()
-                        || context.catalogs().getCatalog().definitionVersion() != appliedCatalogVersion)) {
+                        || context.source().catalogs().getCatalog().definitionVersion() != appliedCatalogVersion)) {
             guardBatch();
             applyReading(applied, false);
         }
@@ -277,7 +293,7 @@ final class SchemaWatcher {
     }
 
     private static boolean includesTransaction(@Nullable Reading reading, int xid) {
-        return reading != null && reading.publication.version().snapshot().includesTransaction(xid);
+        return reading != null && reading.includesTransaction(xid);
     }
 
     private XidSnapshot readSnapshot() throws SQLException {
@@ -318,12 +334,12 @@ final class SchemaWatcher {
         while (!deferredReadings.isEmpty() && deferredReadings.getFirst().number < reading.number) {
             applyReading(deferredReadings.removeFirst(), false);
         }
-        long catalogVersion = context.catalogs().getCatalog().definitionVersion();
+        long catalogVersion = context.source().catalogs().getCatalog().definitionVersion();
         boolean isUnchanged = applied != null
                 && applied.publication.hasSameTables(reading.publication)
                 && !tables.needsReconciliation()
                 && catalogVersion == appliedCatalogVersion;
-        boolean isStreamCurrent = tables.getStreamLsn() >= changeLsn;
+        boolean isStreamCurrent = tables.getStreamOffset() >= changeLsn;
         if (isStreamCurrent && applied != null) {
             passedTables = applied.publication.tables();
         }
@@ -331,7 +347,7 @@ final class SchemaWatcher {
             changeLsn = readLsn();
         }
         if (isAhead && applied != null && !isUnchanged) {
-            tables.revertibleDdl.beginDdl(applied.publication.version());
+            tables.revertibleDdl.beginDdl(applied);
         }
         applied = reading;
         if (checked == null || checked.number <= reading.number) {
@@ -353,11 +369,11 @@ final class SchemaWatcher {
         Map<Integer, List<PublishedColumn>> renamedColumns = new HashMap<>();
         synchronized (connection) {
             for (PublishedTable table : publication.tables()) {
-                long[] oids = ObjectNames.listChangedOids(knownTables.getOrDefault(table.oid(), table), table);
+                long[] oids = NameVersions.listChangedOids(knownTables.getOrDefault(table.oid(), table), table);
                 // A change finds no mirrored row by a key whose text has changed, so the source's rows prove nothing
                 // then.
                 if (oids.length > 0
-                        && (table.listKeyColumns().stream().anyMatch(key -> ObjectNames.hasNames(table, key.number()))
+                        && (table.listKeyColumns().stream().anyMatch(key -> NameVersions.hasNames(table, key.number()))
                                 || ObjectNames.mayNameObjects(connection, table, oids))) {
                     outdatedNameOids.add(table.oid());
                 }

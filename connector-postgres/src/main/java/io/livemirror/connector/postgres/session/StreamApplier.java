@@ -1,8 +1,10 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.decode.RowShape;
+import io.livemirror.connector.postgres.decode.MessageFields;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.ReplicationStream;
+import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
@@ -27,7 +29,7 @@ final class StreamApplier {
     private long pendingHeartbeatMicros = NO_HEARTBEAT;
 
     StreamApplier(
-            ConnectorContext context,
+            PostgresContext context,
             FollowedTables tables,
             SchemaWatcher watcher,
             SessionScope scope,
@@ -97,7 +99,7 @@ final class StreamApplier {
     private boolean applyLogicalMessage(ByteBuffer message) throws IOException, SQLException, InterruptedException {
         boolean isTransactional = message.get() != 0;
         long lsn = message.getLong();
-        if (!RowShape.readString(message).equals(heartbeatPrefix)) {
+        if (!MessageFields.readString(message).equals(heartbeatPrefix)) {
             return false;
         }
         message.getInt();

@@ -1,14 +1,8 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.cluster.source.SenderPosition;
-import io.livemirror.connector.postgres.schema.AffectedTables;
 import io.livemirror.connector.postgres.schema.DivergedMappings;
-import io.livemirror.connector.postgres.schema.MappingState;
-import io.livemirror.connector.postgres.schema.MappingStore;
-import io.livemirror.connector.postgres.schema.TableMapping;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.LockWatchdog;
 import io.livemirror.connector.postgres.source.Publication;
@@ -18,6 +12,14 @@ import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.connector.postgres.source.StreamPacer;
+import io.livemirror.connector.runtime.schema.MappingState;
+import io.livemirror.connector.runtime.schema.MappingStore;
+import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.connector.runtime.session.LogWriter;
+import io.livemirror.connector.runtime.session.SessionScope;
+import io.livemirror.connector.runtime.session.SnapshotGuard;
+import io.livemirror.connector.runtime.session.SourceReload;
+import io.livemirror.connector.runtime.session.UnpublishedTableRecorder;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -35,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamOpener {
     private static final long PUBLICATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    /** The saved offset of a source whose rows no slot continues. */
-    static final long NO_LSN = 0;
 
     /** A stream, and the position and the state that precede its first message. {@code identity} is the server's now. */
     record Start(
@@ -46,12 +46,13 @@ final class StreamOpener {
             ServerIdentity identity,
             PublicationReader reader) {}
 
-    private final ConnectorContext context;
+    private final PostgresContext context;
     private final SessionScope scope;
     private final LogWriter log;
     private final SourceConnection control;
     private final ReplicationSlot slot;
     private final StreamPacer pacer;
+    private final SourceReload reload;
     private volatile @Nullable String publicationProblem;
 
     /** The last reading, or null if it failed. */
@@ -60,14 +61,15 @@ final class StreamOpener {
     /** Null until the saved state is known. */
     private @Nullable PublicationReader reader;
 
-    StreamOpener(ConnectorContext context, SessionScope scope, LogWriter log, SourceConnection control)
+    StreamOpener(PostgresContext context, SessionScope scope, LogWriter log, SourceConnection control)
             throws SQLException {
         this.context = context;
         this.scope = scope;
         this.log = log;
         this.control = control;
         slot = context.slot();
-        pacer = StreamPacer.measureLink(control, context.options().heartbeatIntervalMicros() * 1000);
+        reload = new SourceReload(context.source(), scope, log);
+        pacer = StreamPacer.measureLink(control, context.source().options().heartbeatIntervalMicros() * 1000);
     }
 
     /** Returns why {@link #openStream} is waiting for the publication, or null. */
@@ -79,24 +81,25 @@ final class StreamOpener {
     /** {@code isSlotUndecodable} tells that the previous session failed at WAL that the server cannot decode. */
     Start openStream(boolean isSlotUndecodable) throws SQLException, IOException, InterruptedException {
         SenderPosition saved = log.getSavedPosition();
-        MappingState state = saved.stateId() == 0 ? null : context.store().findState(saved.stateId());
+        MappingState state =
+                saved.stateId() == 0 ? null : context.source().store().findState(saved.stateId());
         boolean isStateLost = state == null && saved.stateId() != 0;
         if (isStateLost) {
             state = replaceLostState(saved);
         }
-        if (state != null && state.identity().slotGeneration() > slot.generation()) {
+        if (state != null && ServerIdentity.fromState(state).slotGeneration() > slot.generation()) {
             throw new CancellationException("this node has not yet loaded the catalog version that reloads the source");
         }
         // RELOAD can have moved the source to another database, whose OIDs are unrelated.
-        boolean hasSameSlot = state != null && state.identity().slotGeneration() == slot.generation();
+        boolean hasSameSlot = state != null && ServerIdentity.fromState(state).slotGeneration() == slot.generation();
         reader = new PublicationReader(
                 control,
-                context.options().publicationName(),
+                context.publicationName(),
                 state != null && hasSameSlot ? state.tables().values() : List.of());
-        if (state != null && hasSameSlot && saved.offset() != NO_LSN) {
+        if (state != null && hasSameSlot && saved.offset() != SourceReload.NO_OFFSET) {
             SourceConnection replication = connect(Purpose.REPLICATION);
             ServerIdentity identity = ServerIdentity.read(replication, slot);
-            ReplicationStream stream = resumeStream(replication, state.identity(), saved);
+            ReplicationStream stream = resumeStream(replication, ServerIdentity.fromState(state), saved);
             // The server decodes up to the saved position meanwhile.
             boolean isContinued = !isSlotUndecodable && checkPublication();
             skipToSavedPosition(stream, saved);
@@ -104,7 +107,8 @@ final class StreamOpener {
             if (isContinued) {
                 return new Start(
                         stream,
-                        new SenderPosition(saved.offset(), context.store().upgradeState(state, saved.stateId())),
+                        new SenderPosition(
+                                saved.offset(), context.source().store().upgradeState(state, saved.stateId())),
                         state,
                         identity,
                         reader);
@@ -115,16 +119,17 @@ final class StreamOpener {
         Map<String, TableMapping> mappings = new TreeMap<>();
         if (state != null) {
             discardRows(state, MappingStore.setFingerprint(saved.stateId(), provenFingerprint));
-            int generationCount = slot.generation() - state.identity().slotGeneration();
-            state.tables().forEach((name, mapping) -> mappings.put(name, mapping.withNewSlot(generationCount)));
+            int generationCount =
+                    slot.generation() - ServerIdentity.fromState(state).slotGeneration();
+            state.tables().forEach((name, mapping) -> mappings.put(name, mapping.withNewGeneration(generationCount)));
         } else if (isStateLost) {
-            saveReloadStart(saved.stateId());
+            reload.saveReloadStart(saved.stateId());
         }
         boolean hadSlot = state != null
                 && new ReplicationSlot(
                                 slot.ownerId(),
                                 slot.sourceId(),
-                                state.identity().slotGeneration())
+                                ServerIdentity.fromState(state).slotGeneration())
                         .isPresent(control);
         long startLsn;
         try (SourceConnection connection = connect(Purpose.BULK)) {
@@ -133,20 +138,21 @@ final class StreamOpener {
         }
         SourceConnection replication = connect(Purpose.REPLICATION);
         ServerIdentity newIdentity = ServerIdentity.read(replication, slot);
-        if (state != null && !state.identity().systemId().equals(newIdentity.systemId())) {
-            discardOids(mappings);
+        if (state != null && !ServerIdentity.fromState(state).systemId().equals(newIdentity.systemId())) {
+            SourceReload.discardOids(mappings);
         } else if (state != null) {
             boolean mayHaveLostDdl = provenFingerprint != readServerFingerprint(newIdentity);
-            if (mayHaveLostDdl || !hadSlot || saved.offset() == NO_LSN) {
+            if (mayHaveLostDdl || !hadSlot || saved.offset() == SourceReload.NO_OFFSET) {
                 forgetReusableNumbers(mappings, reader.readPublication(), mayHaveLostDdl);
             }
         }
         state = new MappingState(newIdentity, mappings);
-        SenderPosition position = new SenderPosition(startLsn, context.store().writeState(state, saved.stateId()));
+        SenderPosition position =
+                new SenderPosition(startLsn, context.source().store().writeState(state, saved.stateId()));
         if (isStateLost) {
-            emptyUnmappedTables(mappings);
+            reload.emptyUnmappedTables(mappings);
         }
-        return new Start(startStream(replication, startLsn), position, state, state.identity(), reader);
+        return new Start(startStream(replication, startLsn), position, state, ServerIdentity.fromState(state), reader);
     }
 
     /** Removes the OIDs and column numbers that can now stand for other objects, from {@code mappings} and from the catalog. */
@@ -155,25 +161,28 @@ final class StreamOpener {
         DivergedMappings diverged = new DivergedMappings(mappings, publication);
         // Servers from one machine image share their system identifier.
         if (!diverged.hasCommonHistory()) {
-            discardOids(mappings);
+            SourceReload.discardOids(mappings);
         } else if (mayHaveLostDdl) {
             diverged.forgetUnprovenNumbers(control);
             diverged.forgetUnprovenLabels();
-            context.catalogs().update(editor -> diverged.renumberMovedColumns(editor, context.sourceId()));
+            context.source()
+                    .catalogs()
+                    .update(editor -> diverged.renumberMovedColumns(
+                            editor, context.source().sourceId()));
         }
     }
 
     /**
-     * Returns the server's fingerprint if it has all DDL of {@code state}, and otherwise 0. A position with {@link #NO_LSN}
+     * Returns the server's fingerprint if it has all DDL of {@code state}, and otherwise 0. A position with {@link SourceReload#NO_OFFSET}
      * saves it for later sessions, because it replaces the position and the watermark that prove this.
      */
     private int proveHistory(MappingState state, SenderPosition saved) throws SQLException {
         try (SourceConnection replication = connect(Purpose.REPLICATION)) {
             ServerIdentity identity = ServerIdentity.read(replication, slot);
             int fingerprint = readServerFingerprint(identity);
-            boolean isProven = saved.offset() == NO_LSN
+            boolean isProven = saved.offset() == SourceReload.NO_OFFSET
                     ? MappingStore.getFingerprint(saved.stateId()) == fingerprint
-                    : identity.systemId().equals(state.identity().systemId())
+                    : identity.systemId().equals(ServerIdentity.fromState(state).systemId())
                             && !mayHaveLostDdl(replication, state, identity, saved.offset(), log.getTimestamp());
             return isProven ? fingerprint : 0;
         }
@@ -189,61 +198,29 @@ final class StreamOpener {
     private boolean mayHaveLostDdl(
             SourceConnection replication, MappingState state, ServerIdentity identity, long savedLsn, long savedMicros)
             throws SQLException {
-        if (identity.timeline() == state.identity().timeline()) {
+        if (identity.timeline() == ServerIdentity.fromState(state).timeline()) {
             return ServerIdentity.readStartMicros(control) > savedMicros
                     || ReplicationSlot.parseLsn(control.queryText("SELECT pg_current_wal_lsn()")) < savedLsn;
         }
-        Catalog catalog = context.catalogs().getCatalog();
-        SnapshotGuard guard = new SnapshotGuard(context);
-        return !state.identity().hasTimelineThrough(replication, savedLsn)
+        Catalog catalog = context.source().catalogs().getCatalog();
+        SnapshotGuard guard = new SnapshotGuard(context.source());
+        return !ServerIdentity.fromState(state).hasTimelineThrough(replication, savedLsn)
                 || state.tables().values().stream()
                         .anyMatch(mapping -> guard.getLatestChangeMicros(catalog, mapping.tableId()) > savedMicros + 1);
     }
 
-    /**
-     * On another system, an equal OID or column number is a coincidence, and must not count as a rename. The tables are
-     * numbered from 1 instead, in the range of the system catalogs, so they match only by name.
-     */
-    private static void discardOids(Map<String, TableMapping> mappings) {
-        int oid = 0;
-        for (Map.Entry<String, TableMapping> entry : mappings.entrySet()) {
-            entry.setValue(entry.getValue().withOid(++oid));
-        }
-    }
-
     /** A state can be damaged, and a restored checkpoint can name one that was deleted since. Only a reload continues then. */
     private @Nullable MappingState replaceLostState(SenderPosition saved) throws IOException, SQLException {
-        MappingState newest = context.store().findNewestState();
-        boolean isReloading = saved.offset() == NO_LSN
+        MappingState newest = context.source().store().findNewestState();
+        boolean isReloading = saved.offset() == SourceReload.NO_OFFSET
                 || (newest == null
                         ? slot.generation() > 0 && !slot.isPresent(control)
-                        : newest.identity().slotGeneration() < slot.generation());
+                        : ServerIdentity.fromState(newest).slotGeneration() < slot.generation());
         if (!isReloading) {
-            throw ServerIdentity.createHistoryError(
-                    "the connector's state in postgres/%d/ is missing or damaged".formatted(context.sourceId()));
+            throw ServerIdentity.createHistoryError("the connector's state in postgres/%d/ is missing or damaged"
+                    .formatted(context.source().sourceId()));
         }
         return newest;
-    }
-
-    /** Without this, a session that follows an interruption would take the new slot for that of the lost state. */
-    private void saveReloadStart(long stateId) throws InterruptedException {
-        log.getTransaction();
-        log.commit(new SenderPosition(NO_LSN, stateId));
-        log.sendHeartbeat(log.getTimestamp());
-        while (log.getSavedPosition().offset() != NO_LSN) {
-            scope.sleepNanos(context.options().heartbeatIntervalMicros() * 1000);
-        }
-    }
-
-    /** Removes the source's rows from the tables that only a lost state named. Those still published start to load before the first heartbeat. */
-    private void emptyUnmappedTables(Map<String, TableMapping> mappings) {
-        Map<Integer, TableDefinition> tables =
-                new TreeMap<>(context.catalogs().getCatalog().tables());
-        mappings.values().forEach(mapping -> tables.remove(mapping.tableId()));
-        for (TableDefinition table : tables.values()) {
-            log.getTransaction().beginLoad(table.schema());
-            log.getTransaction().endLoad(table.schema());
-        }
     }
 
     /** The slot is confirmed only up to an earlier boundary, so that the server can send the saved one again. */
@@ -283,44 +260,30 @@ final class StreamOpener {
      * source's rows meanwhile, so its clock alone is a valid heartbeat, and the cluster's snapshot advances.
      */
     private void discardRows(MappingState state, long stateId) throws SQLException, InterruptedException {
-        if (log.getSavedPosition().offset() != NO_LSN) {
-            new SnapshotGuard(context)
-                    .announceReloads(state.tables().values().stream()
-                            .map(TableMapping::tableId)
-                            .toList());
-        }
-        for (TableMapping mapping : state.tables().values()) {
-            TableDefinition table = context.catalogs().getCatalog().tables().get(mapping.tableId());
-            if (table != null) {
-                log.getTransaction().beginLoad(table.schema());
-            }
-        }
-        log.commit(new SenderPosition(NO_LSN, stateId));
-        UnpublishedTableRecorder unpublishedTables = new UnpublishedTableRecorder(context);
+        reload.discardRows(state, stateId);
+        UnpublishedTableRecorder unpublishedTables =
+                new UnpublishedTableRecorder(context.source(), new TableLookup(control));
         long pollNanos = System.nanoTime();
         while (true) {
             long micros = HeartbeatEmitter.readClockMicros(control);
             boolean isUsable = checkPublication();
-            markUnmappedTables(state);
-            unpublishedTables.recordTables(control, publication);
+            Publication reading = publication;
+            if (reading == null) {
+                unpublishedTables.recordTables(List.of(), null);
+            } else {
+                reload.markUnmappedTables(state, reading);
+                unpublishedTables.recordTables(
+                        reading.tables(), reading.version().snapshotText());
+            }
             log.sendHeartbeat(micros);
-            scope.sleepNanos(context.options().heartbeatIntervalMicros() * 1000);
-            if (log.getSavedPosition().offset() == NO_LSN && System.nanoTime() - pollNanos >= 0) {
+            scope.sleepNanos(context.source().options().heartbeatIntervalMicros() * 1000);
+            if (log.getSavedPosition().offset() == SourceReload.NO_OFFSET && System.nanoTime() - pollNanos >= 0) {
                 if (isUsable) {
                     return;
                 }
                 slot.dropGenerations(control, slot.generation());
                 pollNanos = System.nanoTime() + PUBLICATION_POLL_NANOS;
             }
-        }
-    }
-
-    /** A table that was published after {@code state} was written lacks the source's rows too. */
-    private void markUnmappedTables(MappingState state) {
-        if (publication != null) {
-            AffectedTables affected =
-                    new AffectedTables(context.catalogs().getCatalog(), context.sourceId(), state.tables());
-            new SnapshotGuard(context).raiseValidFrom(affected.findUnmappedIds(publication), TableOrigin.UNSEEN);
         }
     }
 

@@ -1,13 +1,17 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.decode.ChangeDecoder;
+import io.livemirror.connector.postgres.decode.MessageDecoder;
+import io.livemirror.connector.postgres.decode.MessageFields;
 import io.livemirror.connector.postgres.decode.RowConverter;
-import io.livemirror.connector.postgres.decode.RowShape;
-import io.livemirror.connector.postgres.schema.TableMapping;
-import io.livemirror.connector.postgres.schema.TableMapping.Layout;
 import io.livemirror.connector.postgres.source.Publication;
-import io.livemirror.connector.postgres.source.PublishedColumn;
-import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.runtime.read.ChangeDecoder;
+import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.connector.runtime.schema.TableMapping.Layout;
+import io.livemirror.connector.runtime.session.FollowedTable;
+import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.runtime.table.RowShape;
 import io.livemirror.core.schema.TableSchema;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -17,7 +21,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +42,7 @@ final class StreamedRelation {
             Queue<ByteBuffer> evaluatedBodies) {}
 
     /** What a {@link Target} was derived from. */
-    private record Definition(
-            FollowedTable table,
-            TableMapping mapping,
-            @Nullable TableSchema schema) {}
+    private record Definition(FollowedTable table, TableMapping mapping, TableSchema schema) {}
 
     final int oid;
     /** Whether the catalog has been read since the message. */
@@ -63,10 +63,10 @@ final class StreamedRelation {
 
     StreamedRelation(ByteBuffer message) {
         oid = message.getInt();
-        schemaName = RowShape.readString(message);
-        name = RowShape.readString(message);
+        schemaName = MessageFields.readString(message);
+        name = MessageFields.readString(message);
         hasFullIdentity = message.get() == 'f';
-        shape = RowShape.readColumns(message, identityColumns);
+        shape = MessageFields.readColumns(message, identityColumns);
     }
 
     /** Compares the message with a reading that includes all DDL before its first change. */
@@ -81,11 +81,12 @@ final class StreamedRelation {
                     publication.version().endMicros());
         }
         for (FollowedTable table : tables.findTables(oid)) {
-            PublishedTable source = table.mapping.source();
-            Layout layout = table.mapping.findLayout(shape);
+            PublishedTable source = table.getMapping().source();
+            Layout layout = table.getMapping().findLayout(shape);
             if (layout != null
                     && layout.hasDroppedColumn(source)
-                    && layout.mayDescribeLaterColumns(source, watcher.readColumnHistory(source.oid()))) {
+                    && layout.mayDescribeLaterColumns(
+                            source, watcher.readColumnHistory(source.oid())::hasKeptNameSinceDrop)) {
                 ambiguousTableOids.add(source.oid());
             }
         }
@@ -97,7 +98,7 @@ final class StreamedRelation {
             throws SQLException {
         Map<Integer, Map<Integer, String>> namesByOid = new HashMap<>();
         for (Target target : getTargets(tables)) {
-            TableMapping mapping = target.table.mapping;
+            TableMapping mapping = target.table.getMapping();
             PublishedTable source = mapping.source();
             // A member has column numbers of its own.
             if (target.decoder == null && source.oid() == oid) {
@@ -132,11 +133,12 @@ final class StreamedRelation {
             List<FollowedTable> followed = tables.findTables(oid);
             List<Definition> previous = definitions;
             definitions = followed.stream()
-                    .map(table -> new Definition(table, table.mapping, table.schema))
+                    .map(table -> new Definition(table, table.getMapping(), table.getSchema()))
                     .toList();
             // Refusing snapshots is a revision too, which must not discard the evaluated backlog. An unloaded table can
             // skip changes.
-            if (!definitions.equals(previous) || !followed.stream().allMatch(table -> table.mapping.isLoaded())) {
+            if (!definitions.equals(previous)
+                    || !followed.stream().allMatch(table -> table.getMapping().isLoaded())) {
                 targets = followed.stream().map(this::createTarget).toList();
             }
         }
@@ -165,10 +167,10 @@ final class StreamedRelation {
     }
 
     private Target createTarget(FollowedTable table) {
-        TableMapping mapping = table.mapping;
-        TableSchema schema = Objects.requireNonNull(table.schema);
+        TableMapping mapping = table.getMapping();
+        TableSchema schema = table.getSchema();
         Layout layout = mapping.findLayout(shape);
-        RowConverter converter = layout == null ? null : mapping.createConverter(layout, schema);
+        RowConverter converter = layout == null ? null : RowConverter.createConverter(mapping, layout, schema);
         if (layout == null
                 || converter == null
                 || !converter.isKeyWithin(identityColumns)
@@ -181,9 +183,9 @@ final class StreamedRelation {
                 .toList();
         return new Target(
                 table,
-                new ChangeDecoder(
+                new MessageDecoder(
                         converter,
-                        mapping.createConverter(computed, schema),
+                        RowConverter.createConverter(mapping, computed, schema),
                         schema.findColumnIndex(mapping.findFilledColumnId(PublishedColumn.TABLE_OID.number())),
                         mapping.source().getMemberKey(Integer.toUnsignedLong(oid)),
                         mapping.source().listKeyColumns().stream()

@@ -1,8 +1,8 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.connector.postgres.decode.TextTuple;
-import io.livemirror.connector.postgres.schema.TableMapping.Layout;
-import io.livemirror.connector.postgres.source.PublishedTable;
+import io.livemirror.connector.runtime.schema.TableMapping.Layout;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,4 +1,4 @@
-/** One leader's run of a source: the stream, the loads and their shared log. */
+/** The runtime's interfaces for PostgreSQL: the replication stream, the catalog readings and COPY. */
 @NullMarked
 package io.livemirror.connector.postgres.session;
 

@@ -1,6 +1,8 @@
 package io.livemirror.connector.postgres.source;
 
-import io.livemirror.connector.postgres.decode.RowShape;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.runtime.table.RowShape;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.runtime.session.ServerClock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;

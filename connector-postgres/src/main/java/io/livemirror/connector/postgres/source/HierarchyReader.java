@@ -1,5 +1,9 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.runtime.table.TableHierarchy;
+import io.livemirror.connector.runtime.table.TableMember;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,5 +1,9 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.runtime.read.KeyRange;
+import io.livemirror.connector.runtime.table.NameVersions;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.sql.SQLException;
@@ -43,9 +47,6 @@ public final class KeyOrder {
                                OR (t.oid >= 16384 AND t.typtype = 'b' AND t.typelem = 0
                                    AND NOT EXISTS (SELECT FROM pg_operator WHERE oprname = '>' AND oprleft = t.oid AND oprright = t.oid))) END)::text""";
 
-    /** The keys above {@code lowerKey}, up to and including {@code upperKey}. An empty list is no bound. */
-    public record Range(List<String> lowerKey, List<String> upperKey) {}
-
     private final List<String> columnNames;
     private final List<String> casts = new ArrayList<>();
     private final List<String> operatorSchemas = new ArrayList<>();
@@ -67,7 +68,7 @@ public final class KeyOrder {
     /** Returns whether the connection can turn the text of each key back into its value. */
     public static boolean isSupported(SourceConnection connection, PublishedTable table) throws SQLException {
         for (PublishedColumn column : table.listKeyColumns()) {
-            if (ObjectNames.hasNames(table, column.number())
+            if (NameVersions.hasNames(table, column.number())
                     || Boolean.parseBoolean(connection.queryText(SUPPORT_QUERY, table.oid(), column.number()))) {
                 return false;
             }
@@ -102,7 +103,7 @@ public final class KeyOrder {
     }
 
     /** Returns, for each of {@code keys}, whether it is in {@code range}. */
-    public Map<List<String>, Boolean> testKeys(SourceConnection connection, Range range, Set<List<String>> keys)
+    public Map<List<String>, Boolean> testKeys(SourceConnection connection, KeyRange range, Set<List<String>> keys)
             throws SQLException {
         List<List<String>> ordered = List.copyOf(keys);
         Object[] arrays = IntStream.range(0, casts.size())
@@ -119,11 +120,11 @@ public final class KeyOrder {
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
-    private String formatCondition(Range range) {
+    private String formatCondition(KeyRange range) {
         return "(%s) AND NOT (%s)"
                 .formatted(
-                        String.join(" OR ", listHigherRanges(range.lowerKey)),
-                        range.upperKey.isEmpty() ? "false" : String.join(" OR ", listHigherRanges(range.upperKey)));
+                        String.join(" OR ", listHigherRanges(range.lowerKey())),
+                        range.upperKey().isEmpty() ? "false" : String.join(" OR ", listHigherRanges(range.upperKey())));
     }
 
     private String formatEquality(List<String> key, int columnCount) {

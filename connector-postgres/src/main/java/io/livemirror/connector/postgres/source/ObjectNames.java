@@ -1,5 +1,8 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.runtime.table.NameVersions;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.StringJoiner;
@@ -16,32 +19,7 @@ public final class ObjectNames {
     /** Must follow a statement with {@link #SET_SEARCH_PATH} if its transaction continues. */
     public static final String RESTORE_SEARCH_PATH = "SET LOCAL search_path = pg_catalog";
 
-    /** The prefixes of entries in {@link PublishedTable#versions}, which an {@code attnum} or an OID follows. */
-    private static final String COLUMN_PREFIX = "object names in column ";
-
-    private static final String NAME_PREFIX = "name of object ";
-
     private ObjectNames() {}
-
-    public static boolean isNameVersion(String versionName) {
-        return versionName.startsWith(NAME_PREFIX);
-    }
-
-    public static boolean hasNames(PublishedTable table, int columnNumber) {
-        return table.versions().containsKey(COLUMN_PREFIX + columnNumber);
-    }
-
-    /** Returns the objects that were dropped or renamed between two readings, and that the table's values can name. */
-    public static long[] listChangedOids(PublishedTable previous, PublishedTable current) {
-        return previous.versions().entrySet().stream()
-                .filter(entry -> isNameVersion(entry.getKey())
-                        && !entry.getValue().equals(current.versions().get(entry.getKey())))
-                .map(entry -> entry.getKey().substring(NAME_PREFIX.length()))
-                // The entries of a member repeat those of its table.
-                .filter(oid -> !oid.contains(" "))
-                .mapToLong(Long::parseLong)
-                .toArray();
-    }
 
     /** Returns whether a current row can name one of {@code oids}. The stream waits for this scan, so a slow one counts as a match. */
     public static boolean mayNameObjects(SourceConnection connection, PublishedTable table, long[] oids)
@@ -49,7 +27,7 @@ public final class ObjectNames {
         StringJoiner conditions = new StringJoiner(" OR ").add("false");
         String array = Arrays.stream(oids).mapToObj(Long::toString).collect(Collectors.joining(",", "'{", "}'::oid[]"));
         for (PublishedColumn column : table.columns()) {
-            String form = table.versions().get(COLUMN_PREFIX + column.number());
+            String form = table.versions().get(NameVersions.COLUMN_PREFIX + column.number());
             if (form != null) {
                 conditions.add(SourceConnection.quoteName(column.name())
                         + switch (form) {
@@ -61,8 +39,8 @@ public final class ObjectNames {
         }
         connection.execute("BEGIN; SET LOCAL statement_timeout = '2s'; SET LOCAL lock_timeout = '100ms'");
         try {
-            return Boolean.parseBoolean(connection.queryText(
-                    "SELECT EXISTS (SELECT FROM %s WHERE %s)::text".formatted(table.formatRelation(), conditions)));
+            return Boolean.parseBoolean(connection.queryText("SELECT EXISTS (SELECT FROM %s WHERE %s)::text"
+                    .formatted(TableQueries.formatRelation(table), conditions)));
         } catch (SQLException _) {
             // A lost connection fails the next statement.
             return true;

@@ -1,5 +1,9 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.runtime.table.PublishedTables;
+import io.livemirror.connector.runtime.table.TableHierarchy;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
@@ -26,7 +30,8 @@ public record Publication(
         List<PublishedTable> tables,
         List<PublishedTable> partitions,
         Map<Integer, Set<String>> defaultedNamesByOid,
-        CatalogVersion version) {
+        CatalogVersion version)
+        implements PublishedTables {
     /**
      * The view pg_publication_tables and pg_partition_tree lock each table, so they would wait for a long ALTER TABLE, and
      * could deadlock with a migration. These queries read only catalog rows, and take no lock on a user's table.
@@ -258,10 +263,6 @@ public record Publication(
         }
         // The same lists compare in constant time.
         return new Publication(previous.tables, previous.partitions, previous.defaultedNamesByOid, version);
-    }
-
-    public boolean hasSameTables(Publication other) {
-        return tables.equals(other.tables) && partitions.equals(other.partitions);
     }
 
     /** Returns the distinct OIDs of the tables and their members. */

@@ -1,5 +1,7 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.type.TypeKind;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -53,7 +55,7 @@ public record SchemaAdvisor(SourceConnection connection, List<PublishedTable> ta
                 connection
                         .queryRows(
                                 "SELECT sum(hashtextextended(sample::text, 0)) FROM (%s ORDER BY %s LIMIT %d) sample HAVING count(*) > 0"
-                                        .formatted(table.formatQuery(connection), keys, SAMPLE_ROW_COUNT),
+                                        .formatted(TableQueries.formatQuery(table, connection), keys, SAMPLE_ROW_COUNT),
                                 row -> row.getString(1))
                         .forEach(checksum -> checksums.put(table.formatName(), checksum));
             }

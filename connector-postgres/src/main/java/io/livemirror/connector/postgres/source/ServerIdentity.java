@@ -1,7 +1,11 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.runtime.schema.MappingState;
+import io.livemirror.connector.runtime.schema.MappingStore;
+import io.livemirror.connector.runtime.schema.SourceCheckpoint;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.objectstore.ObjectStore;
 import java.sql.SQLException;
 
 /**
@@ -10,8 +14,16 @@ import java.sql.SQLException;
  * @param timeline the server's timeline when this identity was read
  * @param slotGeneration see {@link ReplicationSlot#generation}
  */
-public record ServerIdentity(String systemId, int timeline, int slotGeneration) {
+public record ServerIdentity(String systemId, int timeline, int slotGeneration) implements SourceCheckpoint {
     private record Status(String systemId, int timeline, long flushedLsn) {}
+
+    public static MappingStore createStore(ObjectStore objectStore, int sourceId) {
+        return new MappingStore(objectStore, "postgres", sourceId, ServerIdentity.class);
+    }
+
+    public static ServerIdentity fromState(MappingState state) {
+        return (ServerIdentity) state.identity();
+    }
 
     /** Reads the identity on a replication connection. */
     public static ServerIdentity read(SourceConnection replication, ReplicationSlot slot) throws SQLException {

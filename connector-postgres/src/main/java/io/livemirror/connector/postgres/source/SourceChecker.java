@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import java.sql.SQLException;
 import java.util.ArrayList;

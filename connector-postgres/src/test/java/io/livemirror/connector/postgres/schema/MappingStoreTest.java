@@ -3,6 +3,8 @@ package io.livemirror.connector.postgres.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.connector.postgres.source.ServerIdentity;
+import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.objectstore.MemoryObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -29,8 +31,10 @@ class MappingStoreTest {
         MemoryObjectStore objects = new MemoryObjectStore();
         objects.putIfAbsent("postgres/7/%016x".formatted(stateId), MemorySegment.ofArray(content));
 
-        TableMapping mapping =
-                new MappingStore(objects, 7).findState(stateId).tables().get("\"public\".\"orders\"");
+        TableMapping mapping = ServerIdentity.createStore(objects, 7)
+                .findState(stateId)
+                .tables()
+                .get("\"public\".\"orders\"");
 
         assertThat(mapping.isLoaded()).isTrue();
         assertThat(mapping.source().keyNames()).containsExactly("id");

@@ -1,0 +1,101 @@
+package io.livemirror.connector.runtime.schema;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.Grant;
+import io.livemirror.cluster.catalog.Grant.Privilege;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.TableBinding;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Makes the column grants of a table follow each source's columns. A role can read a mirrored column while no source fills it
+ * from a column that the role was not granted. Otherwise, the grant is pending for the sources whose column it was granted.
+ */
+final class ColumnGrantUpdater {
+    private final int tableId;
+    private final int sourceId;
+    private final Map<Integer, TableBinding> bindings;
+    private final ColumnLineage lineage;
+
+    /** {@code bindings} are by source id, and include the moves that {@code lineage} has for {@code sourceId}. */
+    ColumnGrantUpdater(int tableId, int sourceId, Map<Integer, TableBinding> bindings, ColumnLineage lineage) {
+        this.tableId = tableId;
+        this.sourceId = sourceId;
+        this.bindings = bindings;
+        this.lineage = lineage;
+    }
+
+    void updateRoles(CatalogEditor editor) {
+        Catalog catalog = editor.getCatalog();
+        for (RoleDefinition role : catalog.roles().values()) {
+            Set<Grant> oldGrants = role.grants().stream()
+                    .filter(grant ->
+                            grant.objectId() == tableId && !grant.columnIds().isEmpty())
+                    .collect(Collectors.toSet());
+            if (oldGrants.stream().anyMatch(this::needsUpdate)) {
+                Set<Grant> newGrants =
+                        deriveGrants(oldGrants, catalog.features().hasLevel2());
+                List<Grant> grants = new ArrayList<>(role.grants());
+                grants.removeIf(grant -> oldGrants.contains(grant) && !newGrants.contains(grant));
+                newGrants.stream().filter(grant -> !oldGrants.contains(grant)).forEach(grants::add);
+                editor.putRole(role.withGrants(grants));
+            }
+        }
+    }
+
+    private boolean needsUpdate(Grant grant) {
+        return grant.privilege() == Privilege.PENDING_SELECT
+                || grant.columnIds().stream().anyMatch(id -> lineage.findCurrentId(id) != id);
+    }
+
+    private Set<Grant> deriveGrants(Set<Grant> oldGrants, boolean canStorePending) {
+        Map<Integer, Set<Integer>> grantedIdsBySource = new HashMap<>();
+        bindings.keySet().forEach(id -> grantedIdsBySource.put(id, listGrantedIds(oldGrants, id)));
+        Set<Integer> columnIds = new TreeSet<>();
+        grantedIdsBySource.values().forEach(columnIds::addAll);
+        Set<Integer> readableIds = listGrantedIds(oldGrants, 0);
+        Set<Grant> grants = new LinkedHashSet<>();
+        for (int columnId : columnIds) {
+            List<Grant> pendingGrants = new ArrayList<>();
+            boolean isReadable = true;
+            for (Map.Entry<Integer, TableBinding> source : bindings.entrySet()) {
+                boolean isFilled = source.getValue().findColumn(columnId) != null;
+                if (!grantedIdsBySource.getOrDefault(source.getKey(), Set.of()).contains(columnId)) {
+                    // A released column can still have the source's former values.
+                    isReadable &= !isFilled
+                            && (readableIds.contains(columnId)
+                                    || !source.getValue().releasedColumnIds().contains(columnId));
+                } else if (isFilled) {
+                    pendingGrants.add(new Grant(Privilege.PENDING_SELECT, tableId, List.of(columnId), source.getKey()));
+                }
+            }
+            if (isReadable) {
+                grants.add(new Grant(Privilege.SELECT, tableId, List.of(columnId)));
+            } else if (canStorePending) {
+                grants.addAll(pendingGrants);
+            }
+        }
+        return grants;
+    }
+
+    /** Returns the mirrored columns that have the granted values of the source {@code ownerId}, or for 0, had those of all. */
+    private Set<Integer> listGrantedIds(Set<Grant> grants, int ownerId) {
+        Set<Integer> columnIds = new HashSet<>();
+        for (Grant grant : grants) {
+            if (grant.sourceId() == null || grant.sourceId() == ownerId) {
+                grant.columnIds().forEach(id -> columnIds.add(ownerId == sourceId ? lineage.findCurrentId(id) : id));
+            }
+        }
+        columnIds.remove(0);
+        return columnIds;
+    }
+}

@@ -1,0 +1,51 @@
+package io.livemirror.connector.runtime.schema;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * What a new leader needs, besides the saved offset, to continue a source.
+ *
+ * @param tables by their names on the source
+ * @param loadedKeys by mirrored table id, the last key that an unfinished load has saved; empty below feature level 2
+ * @param incompleteKeys by mirrored table id, the saved rows of such a load that lack their large values
+ * @param interruptionCount the sessions that have ended during a load since one completed; 0 below feature level 2
+ */
+@JsonIgnoreProperties("removedLinkCount")
+public record MappingState(
+        int formatVersion,
+        SourceCheckpoint identity,
+        Map<String, TableMapping> tables,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, List<String>> loadedKeys,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, List<List<String>>> incompleteKeys,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int interruptionCount) {
+    static final int FORMAT_VERSION = 4;
+    private static final int LEVEL_1_FORMAT_VERSION = 3;
+
+    public MappingState {
+        loadedKeys = Objects.requireNonNullElse(loadedKeys, Map.of());
+        incompleteKeys = Objects.requireNonNullElse(incompleteKeys, Map.of());
+    }
+
+    public MappingState(SourceCheckpoint identity, Map<String, TableMapping> tables) {
+        this(identity, tables, Map.of(), Map.of(), 0);
+    }
+
+    public MappingState(
+            SourceCheckpoint identity,
+            Map<String, TableMapping> tables,
+            Map<Integer, List<String>> loadedKeys,
+            Map<Integer, List<List<String>>> incompleteKeys,
+            int interruptionCount) {
+        this(
+                loadedKeys.isEmpty() && interruptionCount == 0 ? LEVEL_1_FORMAT_VERSION : FORMAT_VERSION,
+                identity,
+                tables,
+                loadedKeys,
+                incompleteKeys,
+                interruptionCount);
+    }
+}

@@ -1,0 +1,7 @@
+package io.livemirror.connector.runtime.schema;
+
+/**
+ * The part of a source's position that does not fit into the log's 64-bit offset: a record of any length, such as the identity
+ * of a server, to which the offset is relative. It is stored as JSON in the {@link MappingState}.
+ */
+public interface SourceCheckpoint {}

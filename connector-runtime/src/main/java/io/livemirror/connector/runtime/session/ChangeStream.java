@@ -1,0 +1,38 @@
+package io.livemirror.connector.runtime.session;
+
+import io.livemirror.connector.runtime.read.TableReader;
+import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.core.schema.TableSchema;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's access to a database whose history continues the mirror's. An <i>offset</i> is a positive number that grows with each
+ * transaction and each heartbeat of the stream. The methods run on different threads, and a failure ends the session.
+ */
+public interface ChangeStream {
+    /** Passes transactions and heartbeats to the {@link FollowedTables} and a {@link ChangeApplier}, until the session ends. */
+    void applyChanges() throws SQLException, IOException, InterruptedException;
+
+    /** Passes the tables' definitions to {@link FollowedTables#reconcileTables}. It runs before {@link #applyChanges}, and then periodically. */
+    void describeTables() throws SQLException, IOException;
+
+    /** Runs with the lock before each batch is appended. A stream that omits DDL must then guard the tables that it has altered. */
+    default void guardBatch() {}
+
+    /** Returns a checksum of the commit or the heartbeat that ends at {@code offset}. It is saved with the offset, to identify the history. */
+    int getFingerprint(long offset);
+
+    /** Opens a reader whose connections belong to the load's {@code scope}. Its failure fails only that load. */
+    TableReader openTableReader(TableMapping mapping, TableSchema schema, SessionScope scope) throws SQLException;
+
+    /** Lets the database discard its log up to {@code confirmableOffset}, unless that is 0. It can run until the session ends. */
+    default void confirmPositions(LongSupplier confirmableOffset) throws SQLException, InterruptedException {}
+
+    /** Returns the size of the log that the database keeps for this source, or null if it is unknown. */
+    default @Nullable Long measureRetainedBytes() throws SQLException {
+        return null;
+    }
+}

@@ -1,0 +1,83 @@
+package io.livemirror.connector.runtime.session;
+
+import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.runtime.schema.AffectedTables;
+import io.livemirror.connector.runtime.schema.MappingState;
+import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.connector.runtime.table.PublishedTables;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The steps that precede a new subscription, after which every table of the source is loaded again. */
+public final class SourceReload {
+    /** The saved offset of a source whose rows no subscription continues. */
+    public static final long NO_OFFSET = 0;
+
+    private final ConnectorContext context;
+    private final SessionScope scope;
+    private final LogWriter log;
+
+    public SourceReload(ConnectorContext context, SessionScope scope, LogWriter log) {
+        this.context = context;
+        this.scope = scope;
+        this.log = log;
+    }
+
+    /** Marks every table of {@code state} as loading, at {@link #NO_OFFSET}. The next heartbeat appends that to the log. */
+    public void discardRows(MappingState state, long stateId) {
+        if (log.getSavedPosition().offset() != NO_OFFSET) {
+            new SnapshotGuard(context)
+                    .announceReloads(state.tables().values().stream()
+                            .map(TableMapping::tableId)
+                            .toList());
+        }
+        for (TableMapping mapping : state.tables().values()) {
+            TableDefinition table = context.catalogs().getCatalog().tables().get(mapping.tableId());
+            if (table != null) {
+                log.getTransaction().beginLoad(table.schema());
+            }
+        }
+        log.commit(new SenderPosition(NO_OFFSET, stateId));
+    }
+
+    /** A table that was published after {@code state} was written lacks the source's rows too. */
+    public void markUnmappedTables(MappingState state, PublishedTables publication) {
+        AffectedTables affected =
+                new AffectedTables(context.catalogs().getCatalog(), context.sourceId(), state.tables());
+        new SnapshotGuard(context).raiseValidFrom(affected.findUnmappedIds(publication), TableOrigin.UNSEEN);
+    }
+
+    /** Without this, a session that follows an interruption would take the new subscription for that of the lost state. */
+    public void saveReloadStart(long stateId) throws InterruptedException {
+        log.getTransaction();
+        log.commit(new SenderPosition(NO_OFFSET, stateId));
+        log.sendHeartbeat(log.getTimestamp());
+        while (log.getSavedPosition().offset() != NO_OFFSET) {
+            scope.sleepNanos(context.options().heartbeatIntervalMicros() * 1000);
+        }
+    }
+
+    /** Removes the source's rows from the tables that only a lost state named. Those still published start to load before the first heartbeat. */
+    public void emptyUnmappedTables(Map<String, TableMapping> mappings) {
+        Map<Integer, TableDefinition> tables =
+                new TreeMap<>(context.catalogs().getCatalog().tables());
+        mappings.values().forEach(mapping -> tables.remove(mapping.tableId()));
+        for (TableDefinition table : tables.values()) {
+            log.getTransaction().beginLoad(table.schema());
+            log.getTransaction().endLoad(table.schema());
+        }
+    }
+
+    /**
+     * On another system, an equal OID or column number is a coincidence, and must not count as a rename. The tables are
+     * numbered from 1 instead, in the range of the system catalogs, so they match only by name.
+     */
+    public static void discardOids(Map<String, TableMapping> mappings) {
+        int oid = 0;
+        for (Map.Entry<String, TableMapping> entry : mappings.entrySet()) {
+            entry.setValue(entry.getValue().withOid(++oid));
+        }
+    }
+}

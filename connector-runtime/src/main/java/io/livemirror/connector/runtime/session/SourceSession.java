@@ -1,0 +1,174 @@
+package io.livemirror.connector.runtime.session;
+
+import io.livemirror.cluster.connector.ConnectorStatus;
+import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.runtime.schema.MappingStore;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows a source from its saved position until this node stops leading it or anything fails. It has six threads: the
+ * stream, its confirmations, the heartbeats, the catalog poll, the loads and the deletion of ranges. Nothing is repaired in place: the next session starts afresh.
+ */
+final class SourceSession {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SourceSession.class);
+    private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long STATE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final long LOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ConnectorContext context;
+    private final SessionScope scope = new SessionScope();
+    private final DatabaseSession database;
+    private volatile boolean isLeading;
+    private volatile boolean hasProgressed;
+    private volatile @Nullable FollowedTables tables;
+    private volatile @Nullable TableLoad load;
+    private volatile @Nullable Long retainedLogBytes;
+
+    SourceSession(ConnectorContext context) {
+        this.context = context;
+        database = context.database().createSession(context, scope);
+    }
+
+    /** Blocks until the session ends. Returns its failure, or null if it was stopped or this node does not lead. */
+    @Nullable
+    String runSession(BooleanSupplier cutOffTest) throws InterruptedException {
+        try (scope) {
+            LogWriter log = scope.addResource(new LogWriter(
+                    context.log(),
+                    context.sourceId(),
+                    scope::endScope,
+                    cutOffTest,
+                    () -> context.catalogs().getCatalog().features().clusterLevel()));
+            if (!log.waitUntilOpened()) {
+                return null;
+            }
+            isLeading = true;
+
+            scope.startThread(context.formatThreadName("stream"), () -> followStream(log));
+            Throwable failure = scope.waitForEnd();
+            return failure == null ? null : context.describeFailure(failure);
+        } catch (CancellationException _) {
+            return null;
+        }
+    }
+
+    void stopSession() {
+        scope.close();
+    }
+
+    boolean isLeading() {
+        return isLeading;
+    }
+
+    /** Returns whether the session has saved anything, which shows that an earlier session's failure is over. */
+    boolean hasProgressed() {
+        return hasProgressed;
+    }
+
+    ConnectorStatus getStatus(@Nullable String previousError) {
+        String problem = database.findProblem();
+        String sessionError = problem == null ? previousError : problem;
+        FollowedTables current = tables;
+        TableLoad currentLoad = load;
+        String progress = null;
+        if (current == null) {
+            progress = sessionError == null ? ConnectorStatus.CONNECTING : null;
+        } else if (currentLoad != null) {
+            progress = "%s; %d tables remain".formatted(currentLoad.describeProgress(), current.getUnloadedCount());
+        }
+        return new ConnectorStatus(
+                context.sourceId(),
+                progress,
+                retainedLogBytes,
+                sessionError != null || current == null ? sessionError : current.getError());
+    }
+
+    private void followStream(LogWriter log) throws SQLException, IOException, InterruptedException {
+        DatabaseSession.Start start = database.openStream(log);
+        FollowedTables followed = new FollowedTables(context, log, start);
+        ChangeStream stream = start.streamFactory().apply(followed);
+        log.setBatchGuard(stream::guardBatch);
+        // The first position, and the start of every new table's load, precede the first heartbeat.
+        log.commit(start.position());
+        log.setFingerprints(stream::getFingerprint);
+        stream.describeTables();
+        tables = followed;
+        long firstOffset = start.position().offset();
+        scope.startThread(
+                context.formatThreadName("position"), () -> stream.confirmPositions(log::getConfirmableOffset));
+        LOGGER.info(
+                "Following source {} from {}",
+                context.sourceName(),
+                context.database().getProductName());
+
+        scope.startThread(context.formatThreadName("catalog"), () -> watchSource(stream, log, firstOffset));
+        scope.startThread(context.formatThreadName("ranges"), new RangeDeleter(context, followed, scope)::deleteRanges);
+        scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed, stream));
+        stream.applyChanges();
+    }
+
+    private void watchSource(ChangeStream stream, LogWriter log, long firstOffset)
+            throws SQLException, IOException, InterruptedException {
+        long cleanedStateId = 0;
+        long cleanedNanos = System.nanoTime();
+        while (true) {
+            retainedLogBytes = stream.measureRetainedBytes();
+            scope.sleepNanos(CATALOG_POLL_NANOS);
+            SenderPosition saved = log.getSavedPosition();
+            hasProgressed = saved.offset() > firstOffset;
+            stream.describeTables();
+            long stateId = MappingStore.setFingerprint(saved.stateId(), 0);
+            if (stateId != cleanedStateId || System.nanoTime() - cleanedNanos > STATE_CHECK_NANOS) {
+                Thread.startVirtualThread(() -> maintainStates(saved.stateId()));
+                cleanedStateId = stateId;
+                cleanedNanos = System.nanoTime();
+            }
+        }
+    }
+
+    /** The session neither waits for this nor fails with it, because the next call does what remains. */
+    private void maintainStates(long savedId) {
+        try {
+            context.store().repairState(savedId);
+            context.store().deleteStatesBefore(savedId);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot maintain the states of source {}: {}", context.sourceName(), exception.getMessage());
+        }
+    }
+
+    private void loadTables(FollowedTables followed, ChangeStream stream)
+            throws SQLException, IOException, InterruptedException {
+        while (true) {
+            if (followed.getUnloadedCount() > 0) {
+                followed.runLocked(scope, () -> load = startLoad(followed, stream));
+            }
+            TableLoad started = load;
+            if (started == null) {
+                scope.sleepNanos(LOAD_POLL_NANOS);
+            } else {
+                started.runLoad();
+                load = null;
+            }
+        }
+    }
+
+    private @Nullable TableLoad startLoad(FollowedTables followed, ChangeStream stream) throws IOException {
+        FollowedTable table = followed.findTableToLoad();
+        if (table == null || table.schema == null) {
+            return null;
+        }
+        if (table.prefix == null) {
+            // An earlier leader's attempt can have left rows.
+            followed.log.getTransaction().beginLoad(table.schema);
+        }
+        table.load = new TableLoad(context, followed, scope, table, stream);
+        return table.load;
+    }
+}

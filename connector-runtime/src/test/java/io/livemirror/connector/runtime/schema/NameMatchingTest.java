@@ -1,0 +1,375 @@
+package io.livemirror.connector.runtime.schema;
+
+import static io.livemirror.connector.runtime.schema.MigrationModel.REFUSED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.catalog.Grant;
+import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.connector.runtime.schema.MigrationModel.Shard;
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.ViewBinding;
+import io.livemirror.core.type.DataType;
+import io.livemirror.definition.ddl.TableEditor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a name means in the mirror must not depend on the readings that fall between the steps of a migration. */
+class NameMatchingTest {
+    private final MigrationModel model = new MigrationModel(2, "+t;+u");
+    private final Shard east = model.shards.getFirst();
+    private final Shard west = model.shards.getLast();
+
+    @Test
+    void tableHasEachShardsNamesakeOrRefusesDuringRandomMigrations() {
+        for (int seed = 0; seed < 1000; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            List<String> statements = generateStatements(random);
+            MigrationModel mirror = new MigrationModel(2 + seed % 2, "+t;+u");
+            int[] indexes = new int[mirror.shards.size()];
+            StringBuilder history = new StringBuilder("seed " + seed + ":");
+            for (int remainingCount = statements.size() * indexes.length; remainingCount > 0; ) {
+                int shardIndex = random.nextInt(indexes.length);
+                int count = Math.min(random.nextInt(1, 4), statements.size() - indexes[shardIndex]);
+                if (count == 0) {
+                    continue;
+                }
+                String transaction =
+                        String.join(";", statements.subList(indexes[shardIndex], indexes[shardIndex] + count));
+                indexes[shardIndex] += count;
+                remainingCount -= count;
+                Shard shard = mirror.shards.get(shardIndex);
+                shard.repeatsReadings = random.nextInt(4) == 0;
+                history.append(" %d%s:%s".formatted(shardIndex, shard.repeatsReadings ? "r" : "", transaction));
+                shard.runMigration(transaction);
+                assertNamesakesOrRefusal(mirror, remainingCount > 0, history.toString());
+            }
+        }
+    }
+
+    private static List<String> generateStatements(SplittableRandom random) {
+        List<String> names = List.of("t", "u", "v", "w");
+        Set<String> usedNames = new TreeSet<>(Set.of("t", "u"));
+        List<String> statements = new ArrayList<>();
+        for (int count = random.nextInt(2, 7); statements.size() < count; ) {
+            String name = names.get(random.nextInt(names.size()));
+            String newName = names.get(random.nextInt(names.size()));
+            if (usedNames.contains(name) && usedNames.add(newName)) {
+                usedNames.remove(name);
+                statements.add(name + ">" + newName);
+            } else if (random.nextInt(3) == 0) {
+                boolean isDrop = usedNames.remove(name) || !usedNames.add(name);
+                statements.add((isDrop ? "-" : "+") + name);
+            }
+        }
+        return statements;
+    }
+
+    private static void assertNamesakesOrRefusal(MigrationModel mirror, boolean mayRefuse, String history) {
+        for (int index = 0; index < mirror.shards.size(); index++) {
+            for (String name : mirror.shards.get(index).tables.keySet()) {
+                String answer = mirror.queryTable(name);
+                if (!mayRefuse || !answer.equals(REFUSED)) {
+                    assertThat(answer)
+                            .as(() -> "table %s after %s in %s".formatted(name, history, mirror.describeTables()))
+                            .isNotEqualTo(REFUSED);
+                    assertThat(answer.split(" ", -1)[index])
+                            .as("table %s of shard %d after %s", name, index, history)
+                            .isEqualTo(name);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+copy t>old copy>t", "t>tmp u>t tmp>u", "t>old +t"})
+    void swappedTableRefusesUntilTheOtherShardMigrates(String migration) {
+        east.runMigration(migration);
+        assertThat(model.queryTable("t")).isEqualTo(REFUSED);
+        west.runMigration(migration);
+        assertThat(model.queryTable("t")).isEqualTo("t t");
+        assertThat(model.listTableNames()).containsExactlyInAnyOrderElementsOf(east.tables.keySet());
+    }
+
+    @Test
+    void reloadGivesASwappedTableTheRowsOfAShardThatDoesNotMigrate() {
+        east.runMigration("+copy t>old copy>t");
+        west.reloadTable("t");
+        assertThat(model.queryTable("t")).isEqualTo("t t");
+        assertThat(model.queryTable("old")).isEqualTo("old -");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t>old;+t",
+                "t>old +t",
+                "t>old -old +t",
+                "t>old old>older +t",
+                "t>old +t;t.-amount;t.+amount",
+                "+copy t>old copy>t",
+                "+copy t>old copy>t +copy t>older copy>t",
+                "t>old +t t>older +t",
+                "t>tmp u>t tmp>u",
+                "t>tmp tmp>t +tmp"
+            })
+    void nameKeepsItsViewExclusionAndReferenceSource(String migration) {
+        excludeColumn("t", "secret");
+        setReferenceSource("t");
+        int viewId = createView("t");
+        east.repeatsReadings = true;
+        model.runOnAllShards(migration);
+        assertThat(model.queryTable("t")).isEqualTo("t t");
+        assertThat(model.listColumns("t")).extracting(ColumnSchema::name).containsExactly("id", "amount");
+        assertThat(model.findTable("t").referenceSourceName()).isEqualTo("shard_0");
+        assertViewReads(viewId, "t");
+    }
+
+    @Test
+    void archiveOfAReferenceTableIsAReferenceTable() {
+        setReferenceSource("t");
+        model.runOnAllShards("t>old;+t");
+        assertThat(model.findTable("old").referenceSourceName()).isEqualTo("shard_0");
+    }
+
+    @Test
+    void copyKeepsItsOwnReferenceSource() {
+        setReferenceSource("u");
+        model.runOnAllShards("t>old u>t");
+        assertThat(model.findTable("t").referenceSourceName()).isEqualTo("shard_0");
+    }
+
+    @Test
+    void referenceSourceDoesNotPassThroughATemporaryName() {
+        setReferenceSource("t");
+        model.runOnAllShards("+a;+b t>tmp u>t tmp>u");
+        model.runOnAllShards("a>tmp b>a tmp>b");
+        assertThat(model.findTable("b").referenceSourceName()).isNull();
+    }
+
+    @Test
+    void reusedNameInheritsNothingThatWasSetAfterItsRelease() {
+        model.runOnAllShards("+import import>country");
+        excludeColumn("country", "secret");
+        setReferenceSource("country");
+        int viewId = createView("country");
+        model.runOnAllShards("+import import>refund");
+        assertThat(model.findTable("refund").referenceSourceName()).isNull();
+        assertThat(model.queryColumn("refund", "secret")).isEqualTo("secret secret");
+        assertViewReads(viewId, "country");
+    }
+
+    @Test
+    void viewFailsIfASimilarTableTakesANameThatItsTextLacks() {
+        int viewId = createView("t");
+        model.runOnAllShards("t>item item>old +item");
+        assertThat(model.editor.getCatalog().views().get(viewId).binding().references())
+                .isEmpty();
+    }
+
+    @Test
+    void unrelatedTableInheritsNothingFromATemporaryName() {
+        setReferenceSource("t");
+        int viewId = createView("t");
+        model.runOnAllShards("t>tmp tmp>item +tmp;tmp.amount>a;tmp.secret>b");
+        assertThat(model.findTable("tmp").referenceSourceName()).isNull();
+        assertViewReads(viewId, "item");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"t>old +t, 1", "t>old u>t, 0"})
+    void movedViewExposesNoOtherMirroredTable(String migration, int expectedGrantCount) {
+        int roleId = createRole(createView("t"));
+        model.runOnAllShards(migration);
+        assertThat(model.editor.getCatalog().roles().get(roleId).grants()).hasSize(expectedGrantCount);
+    }
+
+    @Test
+    void excludedCopyCanReplaceAMirroredTable() {
+        model.excludeTable("u");
+        model.runOnAllShards("t>old u>t");
+        assertThat(model.queryTable("t")).isEqualTo("t t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t>old +t", "t>old;+t", "+copy t>old copy>t"})
+    void tableThatAnOperatorRenamedFollowsItsNameOnTheSources(String migration) {
+        TableEditor table = TableEditor.alterTable(model.findTable("t"));
+        table.renameTable("invoice");
+        model.editor.putTable(table.build());
+        model.runOnAllShards(migration);
+        assertThat(model.queryTable("invoice")).isEqualTo("t t");
+        assertThat(model.queryTable("old")).isEqualTo("old old");
+    }
+
+    @Test
+    void attachedTableRefusesUntilTheLastShardRemovesIt() {
+        east.runMigration("+parent;t@parent");
+        assertThat(model.queryTable("t")).isEqualTo(REFUSED);
+        west.runMigration("+parent;t@parent");
+        assertThat(model.listTableNames()).containsExactlyInAnyOrder("u", "parent");
+    }
+
+    @Test
+    void attachedTableWithAViewRefusesUntilItIsReloaded() {
+        createView("t");
+        model.runOnAllShards("+parent;t@parent");
+        assertThat(model.queryTable("t")).isEqualTo(REFUSED);
+        model.shards.forEach(shard -> shard.reloadTable("t"));
+        assertThat(model.queryTable("t")).isEqualTo("- -");
+    }
+
+    @Test
+    void temporaryTableNameMergesNoUnrelatedTables() {
+        east.runMigration("+import import>refund");
+        west.runMigration("+import");
+        assertThat(model.queryTable("refund")).isEqualTo("refund -");
+        west.runMigration("import>voucher");
+        assertThat(model.queryTable("refund")).isEqualTo("refund -");
+        assertThat(model.queryTable("voucher")).isEqualTo("- voucher");
+    }
+
+    @Test
+    void repeatedImportKeepsTheGrantsAndLeavesNoTable() {
+        east.runMigration("+import import>refund");
+        int roleId = createRole(model.getTableId("refund"));
+        west.repeatsReadings = true;
+        west.runMigration("+import import>refund");
+        assertThat(model.queryTable("refund")).isEqualTo("refund refund");
+        assertThat(model.listTableNames()).doesNotContain("import");
+        assertThat(model.editor.getCatalog().roles().get(roleId).grants()).hasSize(1);
+    }
+
+    @Test
+    void tableWithDifferentNewNamesRefusesUntilAReloadSplitsIt() {
+        east.runMigration("t>refund");
+        west.runMigration("t>voucher");
+        assertThat(model.queryTable("refund")).isEqualTo(REFUSED);
+        west.repeatsReadings = true;
+        west.reloadTable("refund");
+        assertThat(model.queryTable("refund")).isEqualTo("refund -");
+        assertThat(model.queryTable("voucher")).isEqualTo("- voucher");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t.+tmp t.tmp>weight t.+tmp t.tmp>price", "t.+tmp;t.tmp>weight t.+tmp t.tmp>price"})
+    void temporaryColumnNameShowsNoValueInAnotherColumn(String migration) {
+        east.runMigration(migration);
+        for (String step : List.of("t.+tmp", "t.tmp>weight", "t.+tmp")) {
+            west.runMigration(step);
+            assertThat(model.queryColumn("t", "price")).as(step).isIn(REFUSED, "price -");
+        }
+        west.runMigration("t.tmp>price");
+        assertThat(model.queryColumn("t", "price")).isEqualTo("price price");
+        assertThat(model.queryColumn("t", "weight")).isEqualTo("weight weight");
+    }
+
+    @Test
+    void columnIsNotRenamedByALaterMigrationOfAnotherShard() {
+        model.runOnAllShards("t.+tmp");
+        east.runMigration("t.tmp>weight t.+tmp t.tmp>price");
+        assertThat(model.queryColumn("t", "price")).isEqualTo(REFUSED);
+        west.runMigration("t.tmp>weight t.+tmp t.tmp>price");
+        assertThat(model.queryColumn("t", "price")).isEqualTo("price price");
+        assertThat(model.queryColumn("t", "weight")).isEqualTo("weight weight");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t.+tmp t.tmp>", "t.amount>"})
+    void columnWithDifferentNewNamesRefusesUntilAReloadSplitsIt(String migrationPrefix) {
+        east.runMigration(migrationPrefix + "weight");
+        west.runMigration(migrationPrefix + "price");
+        assertThat(model.queryColumn("t", "weight")).isEqualTo(REFUSED);
+        assertThat(model.queryColumn("t", "price")).isEqualTo(REFUSED);
+        west.repeatsReadings = true;
+        west.reloadTable("t");
+        assertThat(model.queryColumn("t", "weight")).isEqualTo("weight -");
+        assertThat(model.queryColumn("t", "price")).isEqualTo("- price");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"t.amount>a;t.a>b, t.amount>a t.a>b", "t.amount>a t.a>b, t.amount>a;t.a>b"})
+    void columnIsReadableOnceItsNamesAgree(String eastMigration, String westMigration) {
+        east.runMigration(eastMigration);
+        assertThat(model.queryColumn("t", "b")).isEqualTo("b amount");
+        west.runMigration(westMigration);
+        assertThat(model.queryColumn("t", "b")).isEqualTo("b b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t.+copy t.-secret;t.copy>secret", "t.+copy t.secret>old t.copy>secret t.-old"})
+    void renameDoesNotRestoreAnExcludedColumn(String migration) {
+        excludeColumn("t", "secret");
+        for (String step : migration.split(" ", -1)) {
+            model.runOnAllShards(step);
+        }
+        assertThat(model.findTable("t").schema().columns())
+                .extracting(ColumnSchema::name)
+                .containsExactly("id", "amount");
+    }
+
+    @Test
+    void renameDoesNotRestoreAnExcludedTable() {
+        model.excludeTable("t");
+        model.runOnAllShards("+copy -t;copy>t");
+        assertThat(model.listTableNames()).doesNotContain("t");
+        assertThat(model.queryTable("copy")).isEqualTo(REFUSED);
+    }
+
+    private void excludeColumn(String tableName, String columnName) {
+        TableEditor table = TableEditor.alterTable(model.findTable(tableName));
+        table.dropColumn(columnName);
+        model.editor.putTable(table.build());
+        TableOrigin.Builder origin = new TableOrigin.Builder(
+                model.editor.getBindings().getOrigin(model.getTableId(tableName)), model.editor.getCatalog());
+        origin.excludedColumnNames.add(columnName);
+        model.editor.putOrigin(model.getTableId(tableName), origin.build());
+        model.reconcileShards();
+    }
+
+    private void setReferenceSource(String tableName) {
+        model.editor.putTable(model.findTable(tableName).withReferenceSource("shard_0"));
+    }
+
+    private int createView(String tableName) {
+        ViewBinding.Column column =
+                ViewBinding.Column.of(1, model.findColumnId(tableName, "amount"), "amount", DataType.INTEGER);
+        int viewId = model.editor.allocateId();
+        model.editor.putView(new ViewDefinition(
+                viewId,
+                "public",
+                "report",
+                List.of("amount"),
+                "SELECT amount FROM " + tableName,
+                List.of(model.getTableId(tableName)),
+                new ViewBinding(
+                        "UTC",
+                        0,
+                        List.of(new ViewBinding.Reference(null, tableName, 0, null, 3, 4, List.of(column))))));
+        return viewId;
+    }
+
+    private int createRole(int relationId) {
+        int roleId = model.editor.allocateId();
+        List<Grant> grants = List.of(new Grant(Grant.Privilege.SELECT, relationId, List.of()));
+        model.editor.putRole(new RoleDefinition(roleId, "reader", false, true, null, Map.of(), grants));
+        return roleId;
+    }
+
+    private void assertViewReads(int viewId, String tableName) {
+        ViewDefinition view = model.editor.getCatalog().views().get(viewId);
+        assertThat(view.referencedRelationIds()).containsExactly(model.getTableId(tableName));
+        assertThat(view.binding().references().getFirst().columns())
+                .containsExactly(
+                        ViewBinding.Column.of(1, model.findColumnId(tableName, "amount"), "amount", DataType.INTEGER));
+    }
+}

@@ -1,0 +1,7 @@
+package io.livemirror.connector.runtime.schema;
+
+import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.runtime.table.PublishedTables;
+import java.util.List;
+
+record TestTables(List<PublishedTable> tables) implements PublishedTables {}
