@@ -34,7 +34,6 @@ import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
-import io.livemirror.definition.ddl.ExcludedTables;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -77,8 +76,7 @@ final class PostgresConnector implements SourceConnector {
             String sourceName, String url, Map<String, String> options, Consumer<String> warnings) {
         String publicationName = PostgresSourceOptions.parse(options).publicationName();
         SourceServer server = new SourceServer(url);
-        SourceChecker.Report report =
-                SourceChecker.checkServer(server, List.of(publicationName), ExcludedTables.parseNames(options));
+        SourceChecker.Report report = SourceChecker.checkServer(server, List.of(publicationName), options);
         if (!report.problems().isEmpty()) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

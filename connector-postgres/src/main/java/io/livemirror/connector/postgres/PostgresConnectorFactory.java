@@ -14,7 +14,6 @@ import io.livemirror.connector.postgres.source.SourceServer;
 import io.livemirror.connector.postgres.source.UnpublishedTables;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.definition.ddl.ExcludedTables;
 import io.livemirror.definition.ddl.SourceStatements;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -55,9 +54,7 @@ public final class PostgresConnectorFactory implements ConnectorFactory {
     public CheckReport checkDatabase(String url, Map<String, String> options) {
         String publicationName = options.get(PostgresSourceOptions.PUBLICATION);
         SourceChecker.Report report = SourceChecker.checkServer(
-                new SourceServer(url),
-                publicationName == null ? List.of() : List.of(publicationName),
-                ExcludedTables.parseNames(options));
+                new SourceServer(url), publicationName == null ? List.of() : List.of(publicationName), options);
         List<String> problems = new ArrayList<>(report.problems());
         for (PublishedTable table : report.tables()) {
             try {

@@ -60,6 +60,14 @@ final class PostgresSession implements DatabaseSession {
         return current == null ? null : current.getPublicationProblem();
     }
 
+    @Override
+    public @Nullable String findWaitReason() {
+        StreamOpener current = opener;
+        return current != null && current.isCreatingSlot()
+                ? "the new replication slot waits for the server's running write transactions; see backend_xid in pg_stat_activity, and pg_prepared_xacts"
+                : null;
+    }
+
     /** See {@link ReplicationStream#isUndecodable}. */
     boolean hasUndecodableStream() {
         ReplicationStream current = stream;

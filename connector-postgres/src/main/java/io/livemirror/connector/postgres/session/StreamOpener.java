@@ -54,6 +54,7 @@ final class StreamOpener {
     private final StreamPacer pacer;
     private final SourceReload reload;
     private volatile @Nullable String publicationProblem;
+    private volatile boolean isCreatingSlot;
 
     /** The last reading, or null if it failed. */
     private @Nullable Publication publication;
@@ -76,6 +77,10 @@ final class StreamOpener {
     @Nullable
     String getPublicationProblem() {
         return publicationProblem;
+    }
+
+    boolean isCreatingSlot() {
+        return isCreatingSlot;
     }
 
     /** {@code isSlotUndecodable} tells that the previous session failed at WAL that the server cannot decode. */
@@ -134,7 +139,10 @@ final class StreamOpener {
         long startLsn;
         try (SourceConnection connection = connect(Purpose.BULK)) {
             slot.dropGenerations(connection, slot.generation() - 1);
+            isCreatingSlot = true;
             startLsn = slot.createSlot(connection);
+        } finally {
+            isCreatingSlot = false;
         }
         SourceConnection replication = connect(Purpose.REPLICATION);
         ServerIdentity newIdentity = ServerIdentity.read(replication, slot);

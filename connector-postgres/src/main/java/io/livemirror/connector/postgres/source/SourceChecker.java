@@ -1,15 +1,40 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.connector.runtime.session.SourceOptions;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.definition.ddl.ExcludedTables;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Checks a server's settings, privileges and keys without changing anything. */
 public final class SourceChecker {
     private static final int MIN_MAJOR_VERSION = 15;
+    /** The connections for the catalog, the heartbeats and a load's {@link LockWatchdog}. */
+    private static final int FIXED_CONNECTION_COUNT = 3;
+
+    /** Lists each limit on the role's connections, what the sessions other than this one leave of it, and its remedy. */
+    private static final String CONNECTION_LIMITS_QUERY = """
+            WITH other AS (
+                SELECT datid, usesysid FROM pg_stat_get_activity(NULL)
+                WHERE datid IS NOT NULL AND usesysid IS NOT NULL AND leader_pid IS NULL AND pid <> pg_backend_pid()
+                  AND pid NOT IN (SELECT pid FROM pg_stat_replication))
+            SELECT limits.* FROM pg_roles r, pg_database d, LATERAL (
+                SELECT 'the role''s CONNECTION LIMIT', rolconnlimit - (SELECT count(*) FROM other WHERE usesysid = r.oid),
+                       format('raise it with ALTER ROLE %I', rolname)
+                WHERE rolconnlimit >= 0 AND NOT rolsuper
+                UNION ALL
+                SELECT 'the database''s CONNECTION LIMIT', datconnlimit - (SELECT count(*) FROM other WHERE datid = d.oid),
+                       format('raise it with ALTER DATABASE %I', datname)
+                WHERE datconnlimit >= 0 AND NOT rolsuper
+                UNION ALL
+                SELECT 'max_connections', current_setting('max_connections')::int - (SELECT count(*) FROM other)
+                           - CASE WHEN rolsuper THEN 0 ELSE current_setting('superuser_reserved_connections')::int END,
+                       'raise it and restart the server') limits
+            WHERE rolname = session_user AND datname = current_database()""";
 
     /** The administrative functions that the connector calls, which a hardened server can have revoked from PUBLIC. */
     private static final String REQUIRED_FUNCTIONS = """
@@ -38,8 +63,10 @@ public final class SourceChecker {
         this.connection = connection;
     }
 
-    /** Checks the server, and each of {@code publicationNames}, or every publication if there are none, except the tables {@code excludedNames}. */
-    public static Report checkServer(SourceServer server, List<String> publicationNames, Set<String> excludedNames) {
+    /** Checks the server, and each of {@code publicationNames}, or every publication if there are none, for a source with {@code options}. */
+    public static Report checkServer(SourceServer server, List<String> publicationNames, Map<String, String> options) {
+        Set<String> excludedNames = ExcludedTables.parseNames(options);
+        int loadConnectionCount = SourceOptions.parse(options).loadConnectionCount();
         try (SourceConnection connection = server.connect(SourceServer.Purpose.CONTROL)) {
             SourceChecker checker = new SourceChecker(connection);
             if (connection.getMajorVersion() < MIN_MAJOR_VERSION) {
@@ -50,6 +77,7 @@ public final class SourceChecker {
             checker.checkSettings();
             checker.checkRole();
             if (checker.report.problems.isEmpty()) {
+                checker.checkConnectionLimits(loadConnectionCount);
                 checker.checkReplicationLogin(server);
             }
             checker.checkPublications(publicationNames, excludedNames);
@@ -100,6 +128,19 @@ public final class SourceChecker {
         if (!LockWatchdog.canPollOnServer(connection)) {
             report.warnings.add(
                     "the role cannot call pg_sleep, so a load can block DDL while the mirror's node is stalled; grant it EXECUTE on pg_sleep");
+        }
+    }
+
+    private void checkConnectionLimits(int loadConnectionCount) throws SQLException {
+        record Limit(String name, int freeCount, String remedy) {}
+        int requiredCount = FIXED_CONNECTION_COUNT + loadConnectionCount;
+        for (Limit limit : connection.queryRows(
+                CONNECTION_LIMITS_QUERY,
+                row -> new Limit(row.getString(1), Math.max(0, row.getInt(2)), row.getString(3)))) {
+            if (limit.freeCount < requiredCount) {
+                report.problems.add("%s leaves %d connections, and a source with load_connections = %d needs %d; %s"
+                        .formatted(limit.name, limit.freeCount, loadConnectionCount, requiredCount, limit.remedy));
+            }
         }
     }
 

@@ -33,6 +33,11 @@ public interface DatabaseSession {
      */
     Start openStream(LogWriter log) throws SQLException, IOException, InterruptedException;
 
+    /** Returns what {@link #openStream} is waiting for, or null. Any thread may call it. */
+    default @Nullable String findWaitReason() {
+        return null;
+    }
+
     /** Returns what an operator must fix before {@link #openStream} can return, or null. Any thread may call it. */
     default @Nullable String findProblem() {
         return null;

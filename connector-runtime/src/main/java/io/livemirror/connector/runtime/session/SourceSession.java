@@ -79,7 +79,12 @@ final class SourceSession {
         TableLoad currentLoad = load;
         String progress = null;
         if (current == null) {
-            progress = sessionError == null ? ConnectorStatus.CONNECTING : null;
+            String waitReason = database.findWaitReason();
+            if (waitReason != null) {
+                progress = ConnectorStatus.CONNECTING + ": " + waitReason;
+            } else if (sessionError == null) {
+                progress = ConnectorStatus.CONNECTING;
+            }
         } else if (currentLoad != null) {
             progress = "%s; %d tables remain".formatted(currentLoad.describeProgress(), current.getUnloadedCount());
         }
