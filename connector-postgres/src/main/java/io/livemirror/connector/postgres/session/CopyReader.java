@@ -4,7 +4,6 @@ import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.source.CopyStream;
 import io.livemirror.connector.postgres.source.KeyOrder;
-import io.livemirror.connector.postgres.source.LockWatchdog;
 import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
@@ -29,12 +28,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table with COPY. A split is a range of its pages, and a row is a line of text. */
@@ -51,7 +48,9 @@ final class CopyReader implements TableReader {
     private final RowConverter converter;
     private final SessionScope scope;
     private final SourceConnection connection;
-    private @Nullable LockWatchdog watchdog;
+    private final LoadConnection.Cache cache;
+    private final LoadConnection loadConnection;
+    private boolean isReusable;
     private @Nullable KeyOrder keyOrder;
     private long snapshotLsn;
     private String splitQuery = "";
@@ -62,7 +61,8 @@ final class CopyReader implements TableReader {
             String publicationName,
             TableMapping mapping,
             TableSchema schema,
-            SessionScope scope)
+            SessionScope scope,
+            LoadConnection.Cache cache)
             throws SQLException {
         this.context = context;
         this.publicationName = publicationName;
@@ -70,7 +70,9 @@ final class CopyReader implements TableReader {
         table = mapping.source();
         columns = mapping.listFilledColumns(schema);
         converter = RowConverter.createConverter(mapping, columns, schema);
-        connection = scope.addResource(context.connections().connect(SourceServer.Purpose.BULK));
+        this.cache = cache;
+        loadConnection = scope.addResource(cache.acquireConnection());
+        connection = loadConnection.reader;
     }
 
     @Override
@@ -108,8 +110,7 @@ final class CopyReader implements TableReader {
                 .equals("true")) {
             scope.sleepNanos(POLL_NANOS);
         }
-        watchdog = LockWatchdog.start(
-                context.connections(), connection, context.slot().getLockKey());
+        loadConnection.startWatchdog();
     }
 
     @Override
@@ -141,6 +142,8 @@ final class CopyReader implements TableReader {
     @Override
     public void endSnapshot() throws SQLException {
         connection.execute("ROLLBACK");
+        // A load in chunks goes on, and can still fail in the middle of a statement.
+        isReusable = !snapshotName.isEmpty();
     }
 
     @Override
@@ -164,7 +167,7 @@ final class CopyReader implements TableReader {
     @Override
     public SplitReader openSplitReader() throws SQLException {
         SourceConnection helper = scope.addResource(context.connections().connect(SourceServer.Purpose.BULK));
-        Objects.requireNonNull(watchdog).guardConnection(helper);
+        loadConnection.startWatchdog().guardConnection(helper);
         // The server cannot see that the first connection waits for this one, so DDL that queued between their locks
         // would block all three forever.
         helper.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '" + snapshotName
@@ -207,7 +210,12 @@ final class CopyReader implements TableReader {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(watchdog, connection);
+        if (isReusable) {
+            scope.removeResource(loadConnection);
+            cache.releaseConnection(loadConnection);
+        } else {
+            loadConnection.close();
+        }
     }
 
     private KeyOrder readKeyOrder() throws SQLException {

@@ -21,6 +21,7 @@ final class PostgresStream implements ChangeStream {
     private final SchemaWatcher watcher;
     private final StreamApplier applier;
     private final Runnable heartbeatStarter;
+    private final LoadConnection.Cache loadConnections;
 
     PostgresStream(
             PostgresContext context,
@@ -32,6 +33,7 @@ final class PostgresStream implements ChangeStream {
         this.context = context;
         this.heartbeatStarter = heartbeatStarter;
         stream = start.stream();
+        loadConnections = scope.addResource(new LoadConnection.Cache(context));
         publicationName = start.reader().getName();
         watcher = new SchemaWatcher(context, tables, scope, control, start.reader());
         applier = new StreamApplier(context, tables, watcher, scope, stream);
@@ -45,6 +47,7 @@ final class PostgresStream implements ChangeStream {
 
     @Override
     public void describeTables() throws SQLException, IOException {
+        loadConnections.closeIdleConnection();
         watcher.pollCatalog();
     }
 
@@ -61,7 +64,7 @@ final class PostgresStream implements ChangeStream {
     @Override
     public TableReader openTableReader(TableMapping mapping, TableSchema schema, SessionScope scope)
             throws SQLException {
-        return new CopyReader(context, publicationName, mapping, schema, scope);
+        return new CopyReader(context, publicationName, mapping, schema, scope, loadConnections);
     }
 
     @Override

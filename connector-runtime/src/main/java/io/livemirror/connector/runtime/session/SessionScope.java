@@ -30,7 +30,7 @@ public final class SessionScope implements AutoCloseable {
         return resource;
     }
 
-    synchronized void removeResource(AutoCloseable resource) {
+    public synchronized void removeResource(AutoCloseable resource) {
         resources.remove(resource);
     }
 

@@ -128,6 +128,7 @@ final class TableLoad {
             phase = "copying";
             copier.copyRows(reader);
             snapshotOffset = reader.getSnapshotOffset();
+            reader.endSnapshot();
         }
         phase = "applying the changes made during the copy";
         while (!isComplete) {
