@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.source;
 
+import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.connector.runtime.table.PublishedTables;
@@ -7,6 +8,7 @@ import io.livemirror.connector.runtime.table.TableHierarchy;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.OpaqueType;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -263,6 +265,23 @@ public record Publication(
         }
         // The same lists compare in constant time.
         return new Publication(previous.tables, previous.partitions, previous.defaultedNamesByOid, version);
+    }
+
+    /** pg_repack logs a table's changes in {@code repack.log_OID}, with keys of type {@code pk_OID}, and copies it to {@code table_OID}. */
+    @Override
+    public Set<String> listWorkTableNames() {
+        Set<String> names = new HashSet<>();
+        for (PublishedTable table : tables) {
+            if (table.schemaName().equals("repack")
+                    && table.name().matches("log_\\d+")
+                    && table.columns().stream()
+                            .anyMatch(column -> column.type().details() instanceof OpaqueType type
+                                    && type.name().equals(table.name().replace("log", "pk")))) {
+                names.add(table.formatName());
+                names.add(BindingRegistry.formatName("repack", table.name().replace("log", "table")));
+            }
+        }
+        return names;
     }
 
     /** Returns the distinct OIDs of the tables and their members. */

@@ -168,8 +168,10 @@ public final class SourceChecker {
         }
         for (String name : names) {
             try {
-                for (PublishedTable table : Publication.read(connection, name).tables()) {
-                    if (!excludedNames.contains(table.formatName())) {
+                Publication publication = Publication.read(connection, name);
+                Set<String> workTableNames = publication.listWorkTableNames();
+                for (PublishedTable table : publication.tables()) {
+                    if (!excludedNames.contains(table.formatName()) && !workTableNames.contains(table.formatName())) {
                         checkTable(table);
                     }
                 }

@@ -96,6 +96,7 @@ public final class PublicationReconciler {
     private final CatalogEditor editor;
     private final Catalog base;
     private final boolean hasSameSources;
+    private final Set<String> workTableNames;
     private final Map<Integer, TableMapping> mappingsByOid = new HashMap<>();
     private final Map<Integer, Integer> tableIdsByOid = new HashMap<>();
     private final Set<Integer> claimedTableIds = new HashSet<>();
@@ -109,6 +110,7 @@ public final class PublicationReconciler {
         this.input = input;
         this.editor = editor;
         base = editor.getCatalog();
+        workTableNames = input.publication.listWorkTableNames();
         hasSameSources =
                 input.previousCatalog != null && input.previousCatalog.sources().equals(base.sources());
         input.mappings.values().stream()
@@ -571,7 +573,8 @@ public final class PublicationReconciler {
     private boolean isExcluded(String name) {
         SourceOrigin origin =
                 Objects.requireNonNull(base.sources().get(input.sourceId)).origin();
-        return origin != null && origin.excludedTables().contains(name);
+        return workTableNames.contains(name)
+                || (origin != null && origin.excludedTables().contains(name));
     }
 
     private boolean isStaged() {

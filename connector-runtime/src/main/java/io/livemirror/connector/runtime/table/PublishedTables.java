@@ -18,6 +18,11 @@ public interface PublishedTables {
         return List.of();
     }
 
+    /** Returns the qualified names of those {@link #tables} that a maintenance tool creates and drops. They are never mirrored. */
+    default Set<String> listWorkTableNames() {
+        return Set.of();
+    }
+
     default boolean hasSameTables(PublishedTables other) {
         return tables().equals(other.tables()) && partitions().equals(other.partitions());
     }
