@@ -80,7 +80,9 @@ final class SourceRows {
 
     boolean isConnecting(SourceDefinition source) {
         ConnectorStatus connector = connectors.get(source.id());
-        return connector != null && ConnectorStatus.CONNECTING.equals(connector.loadProgress());
+        return connector != null
+                && connector.loadProgress() != null
+                && connector.loadProgress().startsWith(ConnectorStatus.CONNECTING);
     }
 
     @Nullable

@@ -13,6 +13,6 @@ public record ConnectorStatus(
         @Nullable String loadProgress,
         @Nullable Long retainedLogBytes,
         @Nullable String error) {
-    /** The {@code loadProgress} of a session that has neither begun to follow nor failed. */
+    /** The start of the {@code loadProgress} of a session that has neither begun to follow nor failed. */
     public static final String CONNECTING = "connecting";
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A session's access to a database whose history continues the mirror's. An <i>offset</i> is a positive number that grows with each
- * transaction and each heartbeat of the stream. The methods run on different threads, and a failure ends the session.
+ * transaction of the stream. The methods run on different threads, and a failure ends the session.
  */
 public interface ChangeStream {
     /** Passes transactions and heartbeats to the {@link FollowedTables} and a {@link ChangeApplier}, until the session ends. */

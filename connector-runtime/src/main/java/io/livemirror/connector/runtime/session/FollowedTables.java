@@ -68,7 +68,7 @@ public final class FollowedTables {
     public final RevertibleDdl revertibleDdl;
 
     private final ConnectorContext context;
-    private final SourceCheckpoint checkpoint;
+    private SourceCheckpoint checkpoint;
     private final Map<String, FollowedTable> tablesByName = new TreeMap<>();
     private final Map<Integer, List<FollowedTable>> tablesByOid = new HashMap<>();
     private @Nullable Catalog reconciledCatalog;
@@ -475,6 +475,12 @@ public final class FollowedTables {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Makes the next commit save {@code next} atomically with its offset. A new value costs a write to the object store. */
+    public void setCheckpoint(SourceCheckpoint next) {
+        hasUnwrittenState |= !next.equals(checkpoint);
+        checkpoint = next;
     }
 
     /** Commits any open transaction, and records that the stream continues after {@code offset}. */

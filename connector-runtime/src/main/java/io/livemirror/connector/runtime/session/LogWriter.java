@@ -49,6 +49,7 @@ public final class LogWriter implements IngestListener, AutoCloseable {
     private volatile SenderPosition position = SenderPosition.NONE;
     private ChangeBatchBuilder builder;
     private volatile long confirmableOffset;
+    private volatile long savedWatermarkMicros;
     private @Nullable LongToIntFunction fingerprints;
     private Runnable batchGuard = () -> {};
     private long sequence;
@@ -76,6 +77,10 @@ public final class LogWriter implements IngestListener, AutoCloseable {
 
     public SenderPosition getSavedPosition() {
         return savedPosition;
+    }
+
+    long getSavedWatermarkMicros() {
+        return savedWatermarkMicros;
     }
 
     /** Returns the saved offset before the latest one, or 0. From there the server sends the latest saved boundary again. */
@@ -176,6 +181,7 @@ public final class LogWriter implements IngestListener, AutoCloseable {
 
     @Override
     public synchronized void onSaved(long savedSequence, long watermarkMicros, long batchCount) {
+        savedWatermarkMicros = watermarkMicros;
         for (; savedBatchCount < batchCount; savedBatchCount++) {
             UnsavedBatch batch = unsavedBatches.remove();
             unsavedBytes -= batch.byteCount;

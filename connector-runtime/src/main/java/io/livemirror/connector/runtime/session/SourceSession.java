@@ -98,6 +98,7 @@ final class SourceSession {
     private void followStream(LogWriter log) throws SQLException, IOException, InterruptedException {
         DatabaseSession.Start start = database.openStream(log);
         FollowedTables followed = new FollowedTables(context, log, start);
+        long firstMicros = followed.getHeartbeatMicros();
         ChangeStream stream = start.streamFactory().apply(followed);
         log.setBatchGuard(stream::guardBatch);
         // The first position, and the start of every new table's load, precede the first heartbeat.
@@ -113,13 +114,14 @@ final class SourceSession {
                 context.sourceName(),
                 context.database().getProductName());
 
-        scope.startThread(context.formatThreadName("catalog"), () -> watchSource(stream, log, firstOffset));
+        scope.startThread(
+                context.formatThreadName("catalog"), () -> watchSource(stream, log, firstOffset, firstMicros));
         scope.startThread(context.formatThreadName("ranges"), new RangeDeleter(context, followed, scope)::deleteRanges);
         scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed, stream));
         stream.applyChanges();
     }
 
-    private void watchSource(ChangeStream stream, LogWriter log, long firstOffset)
+    private void watchSource(ChangeStream stream, LogWriter log, long firstOffset, long firstMicros)
             throws SQLException, IOException, InterruptedException {
         long cleanedStateId = 0;
         long cleanedNanos = System.nanoTime();
@@ -127,7 +129,8 @@ final class SourceSession {
             retainedLogBytes = stream.measureRetainedBytes();
             scope.sleepNanos(CATALOG_POLL_NANOS);
             SenderPosition saved = log.getSavedPosition();
-            hasProgressed = saved.offset() > firstOffset;
+            // An idle database's offset can stand still. The session's own first transaction adds 1 to the watermark.
+            hasProgressed = saved.offset() > firstOffset || log.getSavedWatermarkMicros() > firstMicros + 1;
             stream.describeTables();
             long stateId = MappingStore.setFingerprint(saved.stateId(), 0);
             if (stateId != cleanedStateId || System.nanoTime() - cleanedNanos > STATE_CHECK_NANOS) {
