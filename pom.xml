@@ -28,10 +28,10 @@
     <module>cluster</module>
     <module>system-tables</module>
     <module>definition</module>
+    <module>connector-runtime</module>
     <module>session</module>
     <module>pgwire</module>
     <module>server</module>
-    <module>connector-runtime</module>
     <module>connector-postgres</module>
     <module>workload</module>
     <module>connector-trino</module>

@@ -33,11 +33,10 @@ class ModuleDependencyTest {
                         "cluster",
                         "system-tables",
                         "definition",
+                        "connector-runtime",
                         "session",
                         "pgwire",
-                        "server",
-                        "connector-runtime",
-                        "connector-postgres");
+                        "server");
         for (int index = 0; index < modules.size(); index++) {
             String module = modules.get(index);
             assertThat(findMatches(

@@ -48,7 +48,7 @@ class SourceConnectorTest extends ServerTestBase {
     void missingConnectorIsNamedAndItsSourceCanBeDropped() throws Exception {
         assertThat(client.queryError("CREATE SOURCE shard FROM POSTGRES 'url' PUBLICATION 'mirror'"))
                 .startsWith("0A000")
-                .contains("\"postgres\" is not installed", "[text_file]");
+                .contains("\"postgres\" is not installed", "[memory, text_file]");
         SourceOrigin origin = new SourceOrigin("postgres", "url", Map.of(), Map.of(), null, 0);
         server.getCatalogService().update(editor -> editor.createSource("shard", false, origin));
         waitForRows("SELECT error LIKE '%is not installed%' FROM system.sources", "t");

@@ -36,7 +36,7 @@ public final class TextFileConnector implements SourceConnector {
     private volatile long reconnectionEndMicros;
 
     /** The only reference to this class is its entry in {@code META-INF/services}. */
-    public static final class Factory implements ConnectorFactory {
+    public static class Factory implements ConnectorFactory {
         @Override
         public String getName() {
             return "text_file";
