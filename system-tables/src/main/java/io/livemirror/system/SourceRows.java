@@ -8,6 +8,7 @@ import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableBinding;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.connector.ConnectorStatus;
+import io.livemirror.cluster.query.BindingChecker;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.core.schema.ColumnSchema;
@@ -99,7 +100,7 @@ final class SourceRows {
     }
 
     /** A source of which no serving replica answers has no rows. */
-    List<VirtualRow> listTables() {
+    List<VirtualRow> listTables(RoleDefinition role) {
         List<VirtualRow> rows = new ArrayList<>();
         for (SourceDefinition source : catalog.sources().values()) {
             Replica replica = replicas.get(source.id());
@@ -112,6 +113,8 @@ final class SourceRows {
                 VirtualRow row = describeStatistics(
                         statisticsByTableId.get(table.schema().id()));
                 describeBinding(row, table.schema(), source);
+                String error = findScanError(table.schema(), source);
+                row.setValue("error", error == null || role.administrator() ? error : SystemTables.HIDDEN_TEXT);
                 rows.add(row.setValue("table_name", table.schema().name())
                         .setValue("schema_name", table.schema().schemaName())
                         .setValue("source_name", source.name())
@@ -119,6 +122,14 @@ final class SourceRows {
             }
         }
         return rows;
+    }
+
+    private @Nullable String findScanError(TableSchema table, SourceDefinition source) {
+        List<Integer> columnIds = HiddenColumns.removeFrom(table).columns().stream()
+                .map(ColumnSchema::id)
+                .toList();
+        return BindingChecker.findProblems(catalog, table, columnIds, List.of(source))
+                .get(source.id());
     }
 
     private void describeBinding(VirtualRow row, TableSchema table, SourceDefinition source) {

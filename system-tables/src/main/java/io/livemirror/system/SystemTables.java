@@ -57,7 +57,7 @@ public final class SystemTables {
                 List<SourceStatus> statuses = resources.sourceStatuses().get();
                 yield new SourceRows(catalog, exchange.collectSourceReports()).listSources(statuses, role);
             }
-            case "system.tables" -> new SourceRows(catalog, exchange.collectReports(Topic.STORES)).listTables();
+            case "system.tables" -> new SourceRows(catalog, exchange.collectReports(Topic.STORES)).listTables(role);
             case "system.nodes" -> listNodes(catalog);
             case "system.grants" -> GrantRows.listGrants(catalog);
             case "system.reference_tables" -> listReferenceTables(catalog);

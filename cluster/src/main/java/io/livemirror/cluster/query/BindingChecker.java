@@ -10,6 +10,7 @@ import io.livemirror.cluster.catalog.TableOrigin;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a scan of a table or a column that one of the query's source databases has, but does not fill. */
-final class BindingChecker {
+public final class BindingChecker {
     private BindingChecker() {}
 
     /** Returns the oldest snapshot at which the rows of {@code sources} agree with the scanned tables' definitions. */
@@ -86,15 +87,34 @@ final class BindingChecker {
                     SqlState.UNDEFINED_TABLE,
                     "relation \"%s\" does not exist until its staged source is activated".formatted(tableName));
         }
-        Map<String, Integer> columnIds = mapSourceNames(scan, origin);
+        Map<Integer, String> problems = findProblems(catalog, scan.table(), scan.columnIds(), snapshot.getSources());
+        for (SourceDefinition source : snapshot.getSources()) {
+            String problem = problems.get(source.id());
+            if (problem != null
+                    || snapshot.getTimestampMicros()
+                            < origin.getValidFromMicros(source.id(), scan.table(), scan.columnIds())) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the load of table \"%s\" from source \"%s\" is incomplete%s"
+                                .formatted(tableName, source.name(), problem == null ? "" : ": " + problem));
+            }
+        }
+    }
+
+    /** Returns, by source id, why each of {@code sources} refuses a scan of the columns {@code scannedIds}, if it does. */
+    public static Map<Integer, String> findProblems(
+            Catalog catalog, TableSchema schema, List<Integer> scannedIds, List<SourceDefinition> sources) {
+        TableOrigin origin = catalog.bindings().getOrigin(schema.id());
+        Map<Integer, String> problemsBySourceId = new HashMap<>();
+        Map<String, Integer> columnIds = mapSourceNames(schema, scannedIds, origin);
         Map<String, Integer> defaultedColumnIds = new HashMap<>(columnIds);
         defaultedColumnIds
                 .values()
-                .removeIf(columnId -> !origin.hasSourceDefault(
-                        scan.table().columns().get(scan.table().findColumnIndex(columnId)), catalog));
+                .removeIf(columnId ->
+                        !origin.hasSourceDefault(schema.columns().get(schema.findColumnIndex(columnId)), catalog));
         IdentityHashMap<TableBinding, Optional<String>> problems = new IdentityHashMap<>();
-        TableDefinition table = catalog.tables().get(scan.table().id());
-        for (SourceDefinition source : snapshot.getSources()) {
+        TableDefinition table = catalog.tables().get(schema.id());
+        for (SourceDefinition source : sources) {
             TableBinding binding = origin.findBinding(source.id());
             // A pushed source writes to the visible columns, whatever its binding has.
             String problem = binding == null || source.origin() == null
@@ -130,22 +150,19 @@ final class BindingChecker {
                                         ? ". If FINISH FORCE has left its rows between two states of the source instead, that statement accepts them as they are"
                                         : "");
             }
-            if (problem != null
-                    || snapshot.getTimestampMicros()
-                            < origin.getValidFromMicros(source.id(), scan.table(), scan.columnIds())) {
-                throw new LivemirrorException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "the load of table \"%s\" from source \"%s\" is incomplete%s"
-                                .formatted(tableName, source.name(), problem == null ? "" : ": " + problem));
+            if (problem != null) {
+                problemsBySourceId.put(source.id(), problem);
             }
         }
+        return problemsBySourceId;
     }
 
     /** Returns the ids of the scanned columns by their names on the sources. */
-    private static Map<String, Integer> mapSourceNames(TableScan scan, TableOrigin origin) {
+    private static Map<String, Integer> mapSourceNames(
+            TableSchema schema, List<Integer> scannedIds, TableOrigin origin) {
         Map<String, Integer> columnIds = new HashMap<>();
-        for (ColumnSchema column : scan.table().columns()) {
-            if (scan.columnIds().contains(column.id())) {
+        for (ColumnSchema column : schema.columns()) {
+            if (scannedIds.contains(column.id())) {
                 columnIds.put(origin.sourceColumnNames().getOrDefault(column.id(), column.name()), column.id());
             }
         }
