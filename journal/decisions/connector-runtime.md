@@ -22,6 +22,12 @@ table, needs 510 lines for parallel and chunked loads, restarts and `RELOAD`. [T
 Designing the second connector found one hidden assumption: a session's error ended only when the offset grew, which it never does on an idle
 database whose heartbeats write nothing. A saved watermark now counts too.
 
+## Not done: fast loads of many small tables
+
+1,000 tables of 10 rows took 111 s. With a load's two connections reused for the next table, `tools/repro/postgres/small_tables_load_slowly.py` took 83 s
+against its limit of 60 s. That was one run on four busy cores without the optimizing compiler, so the gain is unknown. Each table still waits for a heartbeat
+and writes the whole `MappingState`, which is quadratic; neither was profiled. One commit should complete several loads.
+
 ## Not done: the merged schema as a pure function
 
 `PublicationReconciler` still edits the catalog step by step. A function of each source's records would replace 13 classes, but needs facts that no
