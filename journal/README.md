@@ -89,4 +89,4 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Writable tables are file lists in the catalog](decisions/writable-tables.md)
 - [The query history is a bounded log on each node](decisions/query-history.md)
 - [Full-size runs during the work on 0.5.0](decisions/runs-of-0.5.0.md)
-- [The connector runtime is written, but not applied](decisions/unmerged-connector-runtime.md)
+- [One runtime for all connectors](decisions/connector-runtime.md)
