@@ -9,6 +9,7 @@ import io.livemirror.cluster.connector.UrlCipher;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.recovery.PeerCalls;
+import io.livemirror.cluster.snapshot.SnapshotService;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.cluster.workspace.TableFileCollector;
@@ -25,7 +26,6 @@ import io.livemirror.protocol.transport.PeerSettings;
 import io.livemirror.protocol.transport.TcpTransport;
 import io.livemirror.session.SqlService;
 import io.livemirror.storage.StorageConfiguration;
-import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.engine.LocalStorageEngine;
 import io.livemirror.system.NodeResources;
 import io.livemirror.system.QueryHistory;
@@ -64,7 +64,7 @@ final class TestServer implements AutoCloseable {
         catalogService.update(editor -> editor.putNode(new NodeDefinition(1, "127.0.0.1", 1, 2, 3, 4, "", false)));
         TcpTransport transport =
                 addService(new TcpTransport(new PeerSettings("test", 1, ANY_PORT, _ -> null, null, null), 1));
-        StorageEngine storage = new LocalStorageEngine(
+        LocalStorageEngine storage = new LocalStorageEngine(
                 StorageConfiguration.createDefault(directory.resolve("storage"), MEMORY_BYTES),
                 Disk.LOCAL,
                 objectStore,
@@ -92,6 +92,8 @@ final class TestServer implements AutoCloseable {
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         TableFileStore tableFiles = addService(new TableFileStore(1, objectStore, storage.getBufferPool()));
         fileCollector = addService(new TableFileCollector(tableFiles, catalogService, new PeerCalls(transport)));
+        SnapshotService snapshots = addService(SnapshotService.start(catalogService, objectStore, storage, host));
+        queries.setNamedSnapshots(snapshots.getOpenSnapshots());
         sqlService = addService(new SqlService(new SqlEnvironment(
                 catalogService,
                 propagator,
@@ -102,6 +104,7 @@ final class TestServer implements AutoCloseable {
                 connectors,
                 tableFiles,
                 addService(QueryHistory.open(directory.resolve("query-history"))),
+                snapshots.getOpenSnapshots(),
                 Clock.SYSTEM,
                 false)));
         port = addListener(new PgwireOptions(ANY_PORT, null, false));

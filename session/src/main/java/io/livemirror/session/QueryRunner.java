@@ -1,6 +1,7 @@
 package io.livemirror.session;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.NamedSnapshot;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.catalog.Workspaces;
@@ -9,6 +10,7 @@ import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.cluster.query.QueryResult;
 import io.livemirror.cluster.query.SnapshotOptions;
 import io.livemirror.cluster.query.StatementRestartException;
+import io.livemirror.cluster.query.TransactionSnapshot;
 import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -33,6 +35,7 @@ import io.livemirror.sql.ast.ParsedStatement;
 import io.livemirror.sql.ast.SessionStatement;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.explain.PlanFormatter;
+import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.planner.PlannedQuery;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.Relation.Column;
@@ -59,7 +62,12 @@ final class QueryRunner {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(2);
 
     /** A plan, the catalog in which its names were resolved, and that catalog without the transaction's uncommitted DDL. */
-    record Plan(PlannedQuery query, Catalog catalog, Catalog committedCatalog, Privileges privileges) {}
+    record Plan(
+            PlannedQuery query,
+            Catalog catalog,
+            Catalog committedCatalog,
+            Privileges privileges,
+            @Nullable NamedSnapshot namedSnapshot) {}
 
     /** A running query with its plan. */
     record Execution(Plan plan, RowSource rows) {}
@@ -164,6 +172,26 @@ final class QueryRunner {
         return new Execution(plan, RowSource.ofBatch(rows.build(), OptionalLong.empty()));
     }
 
+    /** Makes {@code pin} hold the newest state of all sources, and returns its timestamp. */
+    long pinAllSources(TransactionSnapshot pin) {
+        SnapshotOptions options = createSnapshotOptions(List.of());
+        if (options.hasAsOfTimestamp()
+                || !options.sourceNames().isEmpty()
+                || !options.excludedSourceNames().isEmpty()
+                || !state.settings.getValue(Settings.SNAPSHOT_NAME).isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "this statement applies to the newest state of all sources; reset snapshot_name, as_of_timestamp, snapshot_sources and excluded_sources");
+        }
+        String sql = "SELECT snapshot_timestamp()";
+        return runWithRestarts(() -> {
+            try (RowSource rows = openRows(submitQuery(
+                    planQuery(sql, SqlParser.parseSelect(sql), List.of()), List.of(), options, false, () -> pin))) {
+                return rows.getSnapshotMicros().orElseThrow();
+            }
+        });
+    }
+
     RowSource explainQuery(PreparedStatement statement, List<Literal> parameters, boolean analyze) {
         return runWithRestarts(() -> explainPlan(statement, parameters, analyze));
     }
@@ -237,6 +265,8 @@ final class QueryRunner {
                 catalog = state.transaction.getNewestCatalog();
             }
         }
+        SnapshotCatalog named = SnapshotCatalog.resolveSetting(state, catalog);
+        catalog = named == null ? catalog : named.catalog();
         CatalogLookup lookup = createLookup(catalog);
         PlannedQuery query = state.service.planner.planQuery(
                 text,
@@ -264,7 +294,11 @@ final class QueryRunner {
                     "the transaction's changes conflict with what the query reads: " + conflict.getMessage(),
                     conflict);
         }
-        return new Plan(query, catalog, committed, privileges);
+        if (named == null) {
+            return new Plan(query, catalog, committed, privileges, null);
+        }
+        named.requireCurrentViews(query.reads(), state.getCurrentRole());
+        return new Plan(query, catalog, committed, privileges, named.snapshot());
     }
 
     private boolean canReadWholeTable(TableSchema table) {
@@ -309,7 +343,9 @@ final class QueryRunner {
     private Plan planExecution(PreparedStatement statement) {
         Plan plan = planOnNewestRows(statement);
         PendingDefinitions definitions = state.transaction.getDefinitions();
-        if (definitions == null || listTables(plan).stream().noneMatch(table -> isPending(table, plan, definitions))) {
+        if (definitions == null
+                || plan.namedSnapshot != null
+                || listTables(plan).stream().noneMatch(table -> isPending(table, plan, definitions))) {
             return plan;
         }
         if (state.transaction.isExplicit() || definitions.changesRows()) {
@@ -393,6 +429,16 @@ final class QueryRunner {
     }
 
     private QueryResult submitQuery(Plan plan, List<Literal> parameters, SnapshotOptions options, boolean isAnalyzed) {
+        return submitQuery(
+                plan, parameters, options, isAnalyzed, () -> state.transaction.acquireSnapshot(plan.committedCatalog));
+    }
+
+    private QueryResult submitQuery(
+            Plan plan,
+            List<Literal> parameters,
+            SnapshotOptions options,
+            boolean isAnalyzed,
+            Supplier<@Nullable TransactionSnapshot> sharedSnapshot) {
         if (options.hasAsOfTimestamp() && !listTables(plan).isEmpty()) {
             snapshots.requireHeldDefinitions(plan.query.reads(), plan.committedCatalog, options);
         }
@@ -414,14 +460,14 @@ final class QueryRunner {
                 new StatementContext(state, plan.catalog, parameters, checksPrivileges ? null : findViewOwner(plan));
         QueryRequest request = new QueryRequest(
                 plan.query.plan(),
-                plan.committedCatalog,
+                plan.namedSnapshot == null ? plan.committedCatalog : plan.catalog,
                 context,
                 context::readVirtualTable,
                 options,
                 tableId -> writableTables.containsKey(tableId)
                         ? writableTables.get(tableId).countRows()
                         : state.service.statistics.getLastRowCount(tableId),
-                transaction.acquireSnapshot(plan.committedCatalog),
+                sharedSnapshot.get(),
                 state.settings.getValue(Settings.AGGREGATE_CACHE),
                 state.settings.getValue(Settings.QUERY_MEMORY_LIMIT),
                 state.activity.getProcessId(),
@@ -459,7 +505,10 @@ final class QueryRunner {
     private SnapshotOptions createSnapshotOptions(PreparedStatement statement, Plan plan) {
         Statement.Select select = Objects.requireNonNull(
                 findSelect(Objects.requireNonNull(statement.parsed()).statement()));
-        return snapshots.addJoinTimestamp(createSnapshotOptions(select.stalenessHints()), plan.committedCatalog);
+        SnapshotOptions options = createSnapshotOptions(select.stalenessHints());
+        return plan.namedSnapshot != null
+                ? options.withNamedSnapshot(plan.namedSnapshot)
+                : snapshots.addJoinTimestamp(options, plan.committedCatalog);
     }
 
     private SnapshotOptions createSnapshotOptions(List<String> stalenessHints) {

@@ -35,7 +35,7 @@ final class SessionSnapshots {
     }
 
     void recordSnapshot(long timestampMicros, Catalog catalog, SnapshotOptions options) {
-        if (!options.hasAsOfTimestamp() && options.sourceNames().isEmpty()) {
+        if (!options.hasAsOfTimestamp() && options.sourceNames().isEmpty() && options.namedSnapshot() == null) {
             previous = new Previous(timestampMicros, catalog.sources(), options.excludedSourceNames());
         }
     }

@@ -180,6 +180,8 @@ final class StatementExecutor {
         boolean isInBlock = mode.isInScriptBlock() || state.transaction.isExplicit();
         return switch (statement) {
             case Statement.CopyTo copy -> runCopy(portal, copy);
+            case DefinitionStatement.CreateSnapshot create ->
+                new SnapshotCreation(state, queries, writes).createSnapshot(create);
             case DefinitionStatement definition -> writes.runDefinition(definition);
             case WriteStatement write -> writes.runWrite(portal, write);
             case DeclareCursor declare -> declareCursor(portal, declare, isInBlock);

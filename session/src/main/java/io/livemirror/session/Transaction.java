@@ -170,6 +170,14 @@ final class Transaction {
         }
     }
 
+    /** Fails unless a statement that cannot be rolled back may run. */
+    void requireNoBlock(String statementName) {
+        if (isExplicit() || definitions != null) {
+            throw new LivemirrorException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, statementName + " cannot run inside a transaction block");
+        }
+    }
+
     void makeExplicit() {
         startIfNone();
         status = Status.EXPLICIT;

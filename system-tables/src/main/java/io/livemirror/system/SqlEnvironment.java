@@ -4,6 +4,7 @@ import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.connector.ConnectorHost;
 import io.livemirror.cluster.query.QueryGateway;
+import io.livemirror.cluster.snapshot.OpenSnapshots;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.workspace.TableFileStore;
 import io.livemirror.core.time.Clock;
@@ -25,5 +26,6 @@ public record SqlEnvironment(
         ConnectorHost connectors,
         TableFileStore tableFiles,
         QueryHistory history,
+        OpenSnapshots namedSnapshots,
         Clock clock,
         boolean requiresPassword) {}

@@ -16,6 +16,7 @@ import io.livemirror.system.StatusMessage.Report;
 import io.livemirror.system.StatusMessage.Topic;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -61,6 +62,7 @@ public final class SystemTables {
             case "system.nodes" -> listNodes(catalog);
             case "system.grants" -> GrantRows.listGrants(catalog);
             case "system.reference_tables" -> listReferenceTables(catalog);
+            case "system.snapshots" -> listSnapshots(catalog);
             case "system.pins" -> listPins(catalog);
             case "system.queries" ->
                 streamSessions()
@@ -81,6 +83,17 @@ public final class SystemTables {
                         .setValue("schema_name", table.schema().schemaName())
                         .setValue("table_name", table.schema().name())
                         .setValue("source_name", table.referenceSourceName()))
+                .toList();
+    }
+
+    private static List<VirtualRow> listSnapshots(Catalog catalog) {
+        return catalog.snapshots().stream()
+                .map(snapshot -> new VirtualRow()
+                        .setValue("name", snapshot.name())
+                        .setValue("state", snapshot.state().name().toLowerCase(Locale.ROOT))
+                        .setValue("snapshot_timestamp", snapshot.timestampMicros())
+                        .setValue("retained_bytes", snapshot.byteCount())
+                        .setValue("error", snapshot.error()))
                 .toList();
     }
 

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.backup;
 
 import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.cluster.snapshot.SnapshotObjects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
  *
  * @param catalog the encoded catalog
  * @param cutMicros the snapshot timestamp at which a restored cluster answers, or {@link Long#MIN_VALUE} if no source has one
- * @param smallObjects the connectors' objects by key. They are embedded because no hold retains them.
+ * @param smallObjects the objects of the connectors and the named snapshots, by key. They are embedded because no hold retains them.
  */
 public record BackupManifest(
         String incarnationId,
@@ -28,9 +29,12 @@ public record BackupManifest(
     /** Returns the keys of the checkpoints' objects and of the writable tables' files. */
     public List<String> listKeys() {
         try {
-            return Stream.concat(
+            return Stream.of(
                             sources.stream().flatMap(source -> source.keys().stream()),
+                            SnapshotObjects.streamHeldKeys(smallObjects),
                             CatalogStore.decodeCatalog(catalog, "catalog").getWorkspaces().listFileKeys().stream())
+                    .flatMap(keys -> keys)
+                    .distinct()
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -3,7 +3,9 @@ package io.livemirror.cluster.backup;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.cluster.catalog.NamedSnapshot;
 import io.livemirror.cluster.recovery.PeerCalls;
+import io.livemirror.cluster.snapshot.SnapshotObjects;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.workspace.FileLease;
@@ -52,6 +54,9 @@ public final class BackupService implements AutoCloseable {
     private static final class Backup {
         final CutSelection selection;
         final FileLease lease;
+        /** Those at the start. A later one could have checkpoints after the backup's cut. */
+        final List<NamedSnapshot> snapshots;
+
         final long startNanos = System.nanoTime();
         volatile @Nullable Set<String> keys;
         /** The nodes that answered the last poll, if it found every leader. Each other node would delay a poll by 3 s. */
@@ -60,7 +65,8 @@ public final class BackupService implements AutoCloseable {
 
         volatile long requestNanos = System.nanoTime();
 
-        Backup(CutSelection selection, FileLease lease) {
+        Backup(List<NamedSnapshot> snapshots, CutSelection selection, FileLease lease) {
+            this.snapshots = snapshots;
             this.lease = lease;
             this.selection = selection;
         }
@@ -103,6 +109,7 @@ public final class BackupService implements AutoCloseable {
         backups.computeIfAbsent(
                 backupId,
                 _ -> new Backup(
+                        catalogs.refresh().snapshots(),
                         new CutSelection(backupId, catalogs.refresh(), storage::describeCheckpoint, holds),
                         tableFiles.openLease()));
         Backup backup = renewBackup(backupId);
@@ -128,7 +135,7 @@ public final class BackupService implements AutoCloseable {
                 CatalogStore.encodeCatalog(catalog),
                 backup.selection.computeCutMicros(catalog),
                 backup.selection.listSourceCuts(),
-                readSmallObjects());
+                readSmallObjects(backup.snapshots, catalog));
         if (!catalogs.refresh().sources().equals(catalog.sources())) {
             return new BackupProgress(null, "the sources keep changing");
         }
@@ -197,8 +204,14 @@ public final class BackupService implements AutoCloseable {
                                 .thenComparingLong(CheckpointReport::savedSequence))));
     }
 
-    private Map<String, byte[]> readSmallObjects() throws IOException {
+    private Map<String, byte[]> readSmallObjects(List<NamedSnapshot> snapshots, Catalog catalog) throws IOException {
         Map<String, byte[]> objects = new TreeMap<>();
+        for (NamedSnapshot snapshot : snapshots) {
+            if (snapshot.state() == NamedSnapshot.State.READY
+                    && catalog.snapshots().contains(snapshot)) {
+                objects.putAll(new SnapshotObjects(objectStore).readObjects(snapshot.id()));
+            }
+        }
         for (String prefix : SMALL_OBJECT_PREFIXES) {
             for (String key : objectStore.list(prefix)) {
                 try {

@@ -41,7 +41,8 @@ public record Catalog(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccessControl access,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Workspaces workspaces,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReusedNames reusedNames,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SecondaryIndex> indexes) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SecondaryIndex> indexes,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<NamedSnapshot> snapshots) {
     /** The name of the database and of its first administrator. */
     public static final String DEFAULT_NAME = "livemirror";
 
@@ -61,6 +62,7 @@ public record Catalog(
         nodes = copyMap(nodes);
         bindings = Objects.requireNonNullElse(bindings, BindingRegistry.EMPTY);
         indexes = indexes == null ? List.of() : List.copyOf(indexes);
+        snapshots = snapshots == null ? List.of() : List.copyOf(snapshots);
     }
 
     /** Returns version 1 of a new cluster, with the default schema and an administrator that has no password. */
@@ -84,6 +86,7 @@ public record Catalog(
                 null,
                 null,
                 null,
+                List.of(),
                 List.of());
     }
 

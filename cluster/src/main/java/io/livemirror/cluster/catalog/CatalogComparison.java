@@ -20,6 +20,8 @@ public record CatalogComparison(Catalog known, Catalog stored) {
     /** Returns whether {@code known} lacks a source, a table, a column or a writable table's file of {@code stored}. */
     public boolean dropsData() {
         return !known.sources().keySet().containsAll(stored.sources().keySet())
+                || stored.snapshots().stream()
+                        .anyMatch(snapshot -> NamedSnapshot.findById(known, snapshot.id()) == null)
                 || !Set.copyOf(known.getWorkspaces().listFileKeys())
                         .containsAll(stored.getWorkspaces().listFileKeys())
                 || stored.tables().values().stream().anyMatch(table -> {
@@ -63,6 +65,7 @@ public record CatalogComparison(Catalog known, Catalog stored) {
         }
         catalog.indexes().forEach(index -> objects.put("index \"" + index.name() + '"', index));
         catalog.roles().values().forEach(role -> objects.put("role \"" + role.name() + '"', role));
+        catalog.snapshots().forEach(snapshot -> objects.put("snapshot \"" + snapshot.name() + '"', snapshot));
         catalog.schemaNames().forEach(name -> objects.put("schema \"" + name + '"', name));
         objects.put("the list of memberships, owners and schema privileges", catalog.getAccess());
         objects.put("the number of serving replicas", catalog.servingReplicaCount());

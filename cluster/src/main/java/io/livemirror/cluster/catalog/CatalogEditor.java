@@ -3,6 +3,7 @@ package io.livemirror.cluster.catalog;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ public final class CatalogEditor {
     private final SortedMap<Integer, RoleDefinition> roles;
     private final SortedMap<Integer, NodeDefinition> nodes;
     private final List<SecondaryIndex> indexes;
+    private final List<NamedSnapshot> snapshots;
     private ClusterIdentity identity;
     private BindingRegistry bindings;
     private AccessControl access;
@@ -38,6 +40,7 @@ public final class CatalogEditor {
         roles = new TreeMap<>(base.roles());
         nodes = new TreeMap<>(base.nodes());
         indexes = new ArrayList<>(base.indexes());
+        snapshots = new ArrayList<>(base.snapshots());
         identity = base.identity();
         bindings = base.bindings();
         access = base.getAccess();
@@ -181,6 +184,30 @@ public final class CatalogEditor {
         access = access.withoutObject(id);
     }
 
+    public void putSnapshot(NamedSnapshot snapshot) {
+        removeSnapshot(snapshot.name());
+        snapshots.add(snapshot);
+    }
+
+    /** Returns whether the snapshot existed. */
+    public boolean removeSnapshot(String name) {
+        return snapshots.removeIf(snapshot -> snapshot.name().equals(name));
+    }
+
+    /** Replaces all sources, mirrored tables and views with those of a named snapshot, which has no secondary index. All rights stay. */
+    public void replaceMirror(
+            Map<Integer, SourceDefinition> newSources,
+            Map<Integer, TableDefinition> newTables,
+            Map<Integer, ViewDefinition> newViews) {
+        sources.clear();
+        sources.putAll(newSources);
+        tables.clear();
+        tables.putAll(newTables);
+        views.clear();
+        views.putAll(newViews);
+        indexes.clear();
+    }
+
     public void putNode(NodeDefinition node) {
         nodes.put(node.id(), node);
     }
@@ -229,6 +256,8 @@ public final class CatalogEditor {
                 workspaces.listTableNames().equals(base.getWorkspaces().listTableNames())
                         ? workspaces
                         : moved.workspaces;
+        moved.snapshots.clear();
+        moved.snapshots.addAll(snapshots);
         moved.nodes.clear();
         moved.nodes.putAll(nodes);
         moved.sources.replaceAll((id, source) ->
@@ -258,6 +287,7 @@ public final class CatalogEditor {
                 retainedNames.equals(ReusedNames.EMPTY) ? null : retainedNames,
                 indexes.stream()
                         .filter(index -> tables.containsKey(index.tableId()))
-                        .toList());
+                        .toList(),
+                snapshots);
     }
 }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 /**
  * The sources that one node runs a fragment over, and the snapshot that it reads.
  *
+ * @param snapshotId the id of the lease, or the negated id of a named snapshot
  * @param standbySources the node's sources that another replica reads, and whose cached aggregates it keeps to take over
  */
 record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> sources, List<Source> standbySources) {

@@ -1,11 +1,13 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.catalog.NamedSnapshot;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.time.Clock;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.executor.Fragment;
@@ -123,6 +125,17 @@ final class GatewayQuery {
         if (gatherCount == 0
                 && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
             return executePlan(null);
+        }
+        NamedSnapshot named = request.snapshotOptions().namedSnapshot();
+        if (named != null) {
+            SnapshotRules.checkNamedSnapshot(named, request.snapshotOptions(), Clock.SYSTEM.getWallMicros());
+            waitForAdmission();
+            return executePlan(new QuerySnapshot(
+                    named.timestampMicros(),
+                    SnapshotRules.selectSources(request.catalog(), request.snapshotOptions()),
+                    false,
+                    request,
+                    services.node));
         }
         GatewaySnapshots.Transaction transaction = (GatewaySnapshots.Transaction) request.transactionSnapshot();
         QuerySnapshot kept = transaction == null ? null : transaction.retainSnapshot(request.snapshotOptions());
@@ -256,7 +269,7 @@ final class GatewayQuery {
                 request.memoryLimitBytes(),
                 new SnapshotEvaluationContext(
                         request.evaluationContext(), snapshot == null ? null : snapshot.getTimestampMicros(), task),
-                request.isAggregateCacheEnabled(),
+                request.isAggregateCacheEnabled() && request.snapshotOptions().namedSnapshot() == null,
                 List.of(),
                 request.isAnalyzed());
         GatherExecution.Query query = null;
@@ -266,8 +279,7 @@ final class GatewayQuery {
         if (snapshot != null) {
             BindingChecker.checkScans(request, snapshot);
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
-            ReplicaChooser replicas =
-                    new ReplicaChooser(node, services.remoteFragments, snapshot.getTimestampMicros(), task);
+            ReplicaChooser replicas = new ReplicaChooser(node, services.remoteFragments, snapshot, task);
             query = new GatherExecution.Query(
                     node, services.remoteFragments, snapshot, replicas, runtime, request.estimatedRowCounts());
         }

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class PinRegistry {
     private final int nodeId;
     private final ClusterPins leases;
+    private volatile NamedSnapshotPins namedSnapshots = (_, _) -> PinResult.Refusal.UNAVAILABLE;
     /** Whether the last revocation was for the heap, and not for the disk. */
     private volatile boolean lacksMemory;
 
@@ -44,6 +45,10 @@ final class PinRegistry {
         this.leases = leases;
     }
 
+    void setNamedSnapshots(NamedSnapshotPins pins) {
+        namedSnapshots = pins;
+    }
+
     ClusterPins getLeases() {
         return leases;
     }
@@ -51,17 +56,32 @@ final class PinRegistry {
     /** Pins all the assigned sources for {@code task}, or throws a {@link FragmentFailure} and pins none. */
     PinnedSources pinSources(FragmentAssignment assignment, QueryTask task) {
         PinnedSources pinned = new PinnedSources(new ArrayList<>(), new ArrayList<>());
+        FragmentFailure failure = null;
+        // A named snapshot tries every source, so that their checkpoints are opened together.
         for (FragmentAssignment.Source source : assignment.sources()) {
-            switch (leases.pinSource(source.id(), assignment.timestampMicros())) {
-                case PinResult.Pinned result -> {
-                    pinned.sources.add(new PinnedSource(source.id(), source.name(), result.pin()));
-                    pinned.releaseActions.add(result.release());
+            try {
+                switch (assignment.snapshotId() < 0
+                        ? namedSnapshots.pinSource(-assignment.snapshotId(), source.id())
+                        : leases.pinSource(source.id(), assignment.timestampMicros())) {
+                    case PinResult.Pinned result -> {
+                        pinned.sources.add(new PinnedSource(source.id(), source.name(), result.pin()));
+                        pinned.releaseActions.add(result.release());
+                    }
+                    case PinResult.Refusal refusal ->
+                        failure = failure != null
+                                ? failure
+                                : createFailure(refusal, source, assignment.timestampMicros());
                 }
-                case PinResult.Refusal refusal -> {
-                    pinned.close();
-                    throw createFailure(refusal, source, assignment.timestampMicros());
-                }
+            } catch (LivemirrorException e) {
+                failure = new FragmentFailure(FragmentFailure.Kind.REPLICA_ERROR, source.id(), e);
             }
+            if (failure != null && assignment.snapshotId() >= 0) {
+                break;
+            }
+        }
+        if (failure != null) {
+            pinned.close();
+            throw failure;
         }
         Reader reader = new Reader(assignment.timestampMicros(), task);
         readers.add(reader);

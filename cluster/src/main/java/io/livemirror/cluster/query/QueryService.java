@@ -117,6 +117,10 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         return query.getResult();
     }
 
+    public void setNamedSnapshots(NamedSnapshotPins pins) {
+        node.pins().setNamedSnapshots(pins);
+    }
+
     private AdmissionQueue chooseAdmission(QueryRequest request) {
         if (!request.snapshotOptions().hasStalenessLimit()) {
             return defaultAdmission;

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.catalog.NamedSnapshot;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.WatermarkView;
@@ -37,8 +38,11 @@ final class QuerySnapshot {
             boolean isDurable,
             QueryRequest request,
             QueryNode node) {
+        NamedSnapshot named = request.snapshotOptions().namedSnapshot();
         lease = SnapshotLease.create(
-                        ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
+                        named != null
+                                ? -named.id()
+                                : ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
                         timestampMicros,
                         sources,
                         isDurable,
@@ -55,6 +59,11 @@ final class QuerySnapshot {
 
     long getId() {
         return lease.id();
+    }
+
+    /** A named snapshot needs no lease and no replica. */
+    boolean isNamed() {
+        return lease.id() < 0;
     }
 
     long getTimestampMicros() {
@@ -118,7 +127,7 @@ final class QuerySnapshot {
     }
 
     private void takeLease() {
-        if (!isLeased && referenceCount > 0) {
+        if (!isLeased && referenceCount > 0 && !isNamed()) {
             isLeased = true;
             leases.addLease(lease);
         }

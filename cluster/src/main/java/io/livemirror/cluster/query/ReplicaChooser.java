@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.SourceWatermark;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses the serving replica that reads each source for one query, and remembers the replicas that failed it. Without
@@ -42,18 +44,20 @@ final class ReplicaChooser {
     private final ClusterWatermarks watermarks;
     private final RejoiningNodes rejoiningNodes;
     private final long timestampMicros;
+    private final boolean isNamed;
     private final QueryTask task;
     private final Map<Integer, Integer> failureCounts = new ConcurrentHashMap<>();
     private final Map<Replica, LivemirrorException> replicaErrors = new ConcurrentHashMap<>();
 
     private record Replica(int sourceId, int nodeId) {}
 
-    ReplicaChooser(QueryNode node, RemoteFragments remoteFragments, long timestampMicros, QueryTask task) {
+    ReplicaChooser(QueryNode node, RemoteFragments remoteFragments, QuerySnapshot snapshot, QueryTask task) {
         this.remoteFragments = remoteFragments;
         this.node = node;
         watermarks = node.watermarks();
         rejoiningNodes = node.rejoiningNodes();
-        this.timestampMicros = timestampMicros;
+        timestampMicros = snapshot.getTimestampMicros();
+        isNamed = snapshot.isNamed();
         this.task = task;
     }
 
@@ -98,8 +102,23 @@ final class ReplicaChooser {
         return sourcesByNode;
     }
 
+    /** Any node can read a named snapshot from the object store, but the serving replicas have cached some of its files. */
+    private List<SourceWatermark.Replica> listReplicas(SourceDefinition source, WatermarkView view) {
+        List<SourceWatermark.Replica> replicas = view.listReplicas(source.id());
+        if (!isNamed) {
+            return replicas;
+        }
+        Stream<Integer> nodeIds = replicas.isEmpty()
+                ? node.catalogs().getCatalog().nodes().values().stream()
+                        .filter(other -> !other.gatewayOnly())
+                        .map(NodeDefinition::id)
+                : replicas.stream().map(SourceWatermark.Replica::nodeId);
+        return nodeIds.map(nodeId -> new SourceWatermark.Replica(nodeId, timestampMicros))
+                .toList();
+    }
+
     private IntStream listAlternatives(SourceDefinition source, int currentNodeId, WatermarkView view) {
-        return view.listReplicas(source.id()).stream()
+        return listReplicas(source, view).stream()
                 .filter(replica -> replica.watermarkMicros() >= timestampMicros)
                 .mapToInt(SourceWatermark.Replica::nodeId)
                 .filter(nodeId -> nodeId != currentNodeId
@@ -156,7 +175,7 @@ final class ReplicaChooser {
             int nodeId = chooseNode(source, view, preferredNodeIds);
             while (nodeId == NO_NODE
                     || System.nanoTime() - startNanos < getPreferenceTimeout(source, nodeId, view, isCached)) {
-                node.checkNotDropped(List.of(source));
+                node.checkNotDropped(isNamed ? List.of() : List.of(source));
                 long remainingNanos = (nodeId == NO_NODE
                                 ? SnapshotRules.REPLICA_TIMEOUT_NANOS
                                 : getPreferenceTimeout(source, nodeId, view, isCached))
@@ -239,14 +258,14 @@ final class ReplicaChooser {
 
     private boolean hasWarmerReplica(SourceDefinition source, int nodeId, WatermarkView view) {
         return getWarmUpNanos(source, nodeId) > 0
-                && view.listReplicas(source.id()).stream()
+                && listReplicas(source, view).stream()
                         .anyMatch(replica ->
                                 replica.nodeId() != nodeId && isPreferred(source, replica.nodeId(), nodeId, Set.of()));
     }
 
     /** Returns whether a replica that is preferred to {@code nodeId} is about to apply the snapshot. */
     private boolean isUsualReplicaLagSmall(SourceDefinition source, int nodeId, WatermarkView view) {
-        for (SourceWatermark.Replica replica : view.listReplicas(source.id())) {
+        for (SourceWatermark.Replica replica : listReplicas(source, view)) {
             if (replica.watermarkMicros() < timestampMicros
                     && replica.watermarkMicros() >= timestampMicros - MAX_AWAITED_LAG_MICROS
                     && isPreferred(source, replica.nodeId(), nodeId, Set.of())) {
@@ -260,7 +279,7 @@ final class ReplicaChooser {
         int bestNodeId = NO_NODE;
         boolean hasUsableReplica = false;
         LivemirrorException error = null;
-        for (SourceWatermark.Replica replica : view.listReplicas(source.id())) {
+        for (SourceWatermark.Replica replica : listReplicas(source, view)) {
             LivemirrorException replicaError =
                     replicaErrors.isEmpty() ? null : replicaErrors.get(new Replica(source.id(), replica.nodeId()));
             if (replicaError != null) {

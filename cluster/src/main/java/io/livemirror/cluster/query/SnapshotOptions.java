@@ -1,6 +1,8 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.catalog.NamedSnapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The session settings that choose a snapshot.
@@ -12,6 +14,7 @@ import java.util.List;
  * @param asOfTimestampMicros {@code as_of_timestamp}, or {@link #NEWEST_TIMESTAMP}
  * @param joinTimestampMicros the session's previous snapshot, which a source that has been activated since must reach; or
  *     {@link #NO_MIN_TIMESTAMP}
+ * @param namedSnapshot the one that {@code snapshot_name} names
  */
 public record SnapshotOptions(
         long maxStalenessMicros,
@@ -20,7 +23,8 @@ public record SnapshotOptions(
         List<String> sourceNames,
         List<String> excludedSourceNames,
         long asOfTimestampMicros,
-        long joinTimestampMicros) {
+        long joinTimestampMicros,
+        @Nullable NamedSnapshot namedSnapshot) {
     public static final long NEWEST_TIMESTAMP = Long.MIN_VALUE;
     public static final long NO_STALENESS_LIMIT = -1;
     public static final long NO_MIN_TIMESTAMP = Long.MIN_VALUE;
@@ -41,7 +45,8 @@ public record SnapshotOptions(
                 sourceNames,
                 excludedSourceNames,
                 asOfTimestampMicros,
-                NO_MIN_TIMESTAMP);
+                NO_MIN_TIMESTAMP,
+                null);
     }
 
     /** Creates options that read the newest snapshot. */
@@ -68,7 +73,20 @@ public record SnapshotOptions(
                 sourceNames,
                 excludedSourceNames,
                 asOfTimestampMicros,
-                micros);
+                micros,
+                namedSnapshot);
+    }
+
+    public SnapshotOptions withNamedSnapshot(NamedSnapshot snapshot) {
+        return new SnapshotOptions(
+                maxStalenessMicros,
+                stalenessWaitMicros,
+                minTimestampMicros,
+                sourceNames,
+                excludedSourceNames,
+                asOfTimestampMicros,
+                joinTimestampMicros,
+                snapshot);
     }
 
     public boolean hasAsOfTimestamp() {

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.query;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.NamedSnapshot;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
@@ -170,6 +171,27 @@ public final class SnapshotRules {
                 SqlState.SNAPSHOT_TOO_OLD,
                 message.toString(),
                 TimeUnit.MICROSECONDS.toNanos(options.stalenessWaitMicros()));
+    }
+
+    /** Fails if {@code options} exclude the timestamp of {@code snapshot}. */
+    static void checkNamedSnapshot(NamedSnapshot snapshot, SnapshotOptions options, long nowMicros) {
+        long timestampMicros = snapshot.timestampMicros();
+        if (timestampMicros < options.minTimestampMicros()
+                || (options.hasAsOfTimestamp() && options.asOfTimestampMicros() != timestampMicros)) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "snapshot \"%s\" is at %s, which min_snapshot_timestamp or as_of_timestamp excludes"
+                            .formatted(snapshot.name(), QuerySnapshot.formatTimestamp(timestampMicros)));
+        }
+        if (options.hasStalenessLimit() && nowMicros - timestampMicros > options.maxStalenessMicros()) {
+            throw new LivemirrorException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "snapshot \"%s\" is too stale: lag=%s exceeds max_staleness=%s"
+                            .formatted(
+                                    snapshot.name(),
+                                    formatMillis(nowMicros - timestampMicros),
+                                    formatMillis(options.maxStalenessMicros())));
+        }
     }
 
     /** The replicas refuse {@code as_of_timestamp} if its history is gone. */

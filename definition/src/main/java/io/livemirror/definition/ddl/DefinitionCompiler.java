@@ -128,6 +128,7 @@ public final class DefinitionCompiler {
                 ViewStatements.compileRename(rename, "ALTER " + rename.kind().formatKeywords(), searchPath);
             case CreateIndex create -> IndexStatements.compileCreate(create, searchPath);
             case SetComment comment -> CommentStatement.compileComment(comment, searchPath);
+            case DefinitionStatement.CreateSnapshot create -> SnapshotStatements.compileCreate(create, context);
             case SetQuota quota -> WritableTableStatements.compileQuota(quota);
             case CreateTable create -> tables.compileCreate(create);
             case AlterTable alter -> tables.compileAlter(alter);

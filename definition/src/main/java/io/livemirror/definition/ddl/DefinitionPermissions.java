@@ -79,9 +79,7 @@ final class DefinitionPermissions {
                 requireSchemaUsage(create.select());
             }
             case Drop drop when drop.kind() == ObjectKind.SCHEMA -> drop.names().forEach(this::requireSchemaOwnership);
-            case Drop drop
-            when drop.kind() != ObjectKind.ROLE && drop.kind() != ObjectKind.SOURCE ->
-                drop.names().forEach(name -> requireOwnership(name, true));
+            case Drop drop when drop.kind().hasSchema() -> drop.names().forEach(name -> requireOwnership(name, true));
             case DefinitionStatement.Grant grant ->
                 grant.objectNames().forEach(name -> requireGrantPermission(grant.target(), name));
             case AlterDefaultPrivileges alter -> alter.creatorNames().forEach(this::requireMembership);

@@ -35,6 +35,7 @@ final class DropStatements {
                     case TABLE, VIEW, MATERIALIZED_VIEW ->
                         collectRelation(catalog, searchPath, name, drop.kind(), objectIds);
                     case INDEX -> IndexStatements.removeIndex(editor, searchPath, name);
+                    case SNAPSHOT -> editor.removeSnapshot(name.name());
                     case SOURCE -> collectSource(catalog, name.name(), objectIds);
                     case ROLE -> collectRole(catalog, name.name(), currentRoleName, objectIds);
                     case SCHEMA -> removeSchema(editor, name.name(), drop.cascade(), objectIds);
@@ -66,7 +67,7 @@ final class DropStatements {
     private static SqlState getMissingState(Drop drop) {
         return switch (drop.kind()) {
             case TABLE, VIEW, MATERIALIZED_VIEW -> SqlState.UNDEFINED_TABLE;
-            case SOURCE, ROLE, INDEX -> SqlState.UNDEFINED_OBJECT;
+            case SOURCE, ROLE, INDEX, SNAPSHOT -> SqlState.UNDEFINED_OBJECT;
             case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
         };
     }

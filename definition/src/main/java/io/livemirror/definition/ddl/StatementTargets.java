@@ -120,7 +120,7 @@ public final class StatementTargets {
             case RenameView rename -> addRelation(rename.name(), List.of());
             case SetComment comment ->
                 addRelation(comment.name(), comment.columnName() == null ? List.of() : List.of(comment.columnName()));
-            case SetQuota _ -> {}
+            case SetQuota _, DefinitionStatement.CreateSnapshot _ -> {}
             case CreateSchema create -> Stream.ofNullable(create.ownerName()).forEach(this::addRole);
             case CreateRole create -> create.groupNames().forEach(this::addRole);
             case GrantMembership grant ->
@@ -199,6 +199,12 @@ public final class StatementTargets {
 
     /** These include what CASCADE has dropped. */
     private void addDroppedObjects() {
+        before.snapshots().stream()
+                .filter(snapshot -> !after.snapshots().contains(snapshot))
+                .forEach(snapshot -> targets.add(new Target(
+                        "snapshot \"%s\" with id %d".formatted(snapshot.name(), snapshot.id()),
+                        UNCOMMITTED_ID,
+                        NO_COLUMN_ID)));
         listRemovedIds(Catalog::tables).forEach(this::addRelation);
         listRemovedIds(catalog -> catalog.getWorkspaces().tables()).forEach(this::addRelation);
         listRemovedIds(Catalog::views).forEach(this::addRelation);

@@ -39,6 +39,8 @@ public final class Settings {
             SettingType.OPTIONAL_TIMESTAMP,
             "",
             "Reads the snapshot that an open transaction pins at this timestamp.");
+    public static final Setting<String> SNAPSHOT_NAME =
+            define("snapshot_name", SettingType.STRING, "", "The named snapshot to read; the newest state if empty.");
     public static final Setting<List<String>> SNAPSHOT_SOURCES =
             define("snapshot_sources", SettingType.NAME_LIST, "", "The sources to read; all if empty.");
     public static final Setting<List<String>> EXCLUDED_SOURCES =

@@ -25,6 +25,7 @@ import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scan.ScanFilter.NullTest;
+import io.livemirror.execution.scheduler.QueryUsage;
 import io.livemirror.storage.RowGroupView;
 import java.util.Arrays;
 import java.util.List;
@@ -175,7 +176,7 @@ public final class RowGroupScanner {
 
     /** Adds the rows examined since the last call to the query's counter. */
     public void reportScannedRows() {
-        context.addCounter("Rows scanned", scannedRowCount);
+        context.addCounter(QueryUsage.SCANNED_ROWS_COUNTER, scannedRowCount);
         scannedRowCount = 0;
     }
 

@@ -7,13 +7,16 @@ import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.cluster.catalog.ClusterIdentity;
+import io.livemirror.cluster.catalog.NamedSnapshot;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.recovery.StoredSnapshots;
+import io.livemirror.cluster.snapshot.SnapshotObjects;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.storage.object.DroppedSources;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -34,7 +37,7 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         String name = new BackupChooser(backups).chooseBackup(requestedName);
         StoredBackup backup = backups.readManifest(name);
         BackupManifest manifest = backup.manifest();
-        Catalog catalog = createIndependentCatalog(CatalogStore.decodeCatalog(manifest.catalog(), name));
+        Catalog catalog = createIndependentCatalog(CatalogStore.decodeCatalog(manifest.catalog(), name), manifest);
         Set<String> presentKeys = claimTarget(name);
         List<String> missingKeys = manifest.listKeys().stream()
                 .filter(key -> !presentKeys.contains(key))
@@ -44,6 +47,12 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
                 .sum();
         for (Map.Entry<String, byte[]> object : manifest.smallObjects().entrySet()) {
             target.put(object.getKey(), MemorySegment.ofArray(object.getValue()));
+        }
+        for (int sourceId :
+                SnapshotObjects.listHeldSourceIds(manifest.smallObjects().keySet())) {
+            if (!catalog.sources().containsKey(sourceId)) {
+                new DroppedSources(target).addSource(sourceId);
+            }
         }
         StringBuilder summary = new StringBuilder(
                 "Restored backup %s, with %s (%,d bytes).".formatted(name, manifest.describeCut(), byteCount));
@@ -102,7 +111,8 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         }
         // Another backup's objects can have the same names. Its marker goes last, in case this is interrupted too.
         for (String key : keys) {
-            if (!markerKeys.contains(key) && key.matches("(sources|workspaces|restored|postgres|secrets)/.*")) {
+            if (!markerKeys.contains(key)
+                    && key.matches("(sources|snapshots|holds|dropped|workspaces|restored|postgres|secrets)/.*")) {
                 target.delete(key);
             }
         }
@@ -116,8 +126,14 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
     }
 
     /** Its versions continue the original's, which the checkpoints refer to. */
-    private static Catalog createIndependentCatalog(Catalog original) {
+    private static Catalog createIndependentCatalog(Catalog original, BackupManifest manifest) {
         CatalogEditor editor = new CatalogEditor(original);
+        for (NamedSnapshot snapshot : original.snapshots()) {
+            if (snapshot.state() == NamedSnapshot.State.READY
+                    && !manifest.smallObjects().containsKey(SnapshotObjects.formatDefinitionsKey(snapshot.id()))) {
+                editor.putSnapshot(snapshot.withFailure("it became ready after the start of the restored backup"));
+            }
+        }
         editor.updateIdentity(
                 _ -> ClusterIdentity.createInitial(UUID.randomUUID().toString()).withRestorePending(true));
         original.nodes().keySet().forEach(editor::removeNode);

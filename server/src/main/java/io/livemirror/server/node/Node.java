@@ -23,6 +23,7 @@ import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.recovery.RecoveryService;
 import io.livemirror.cluster.recovery.SourceRecovery;
 import io.livemirror.cluster.recovery.StoredSnapshots;
+import io.livemirror.cluster.snapshot.SnapshotService;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.cluster.source.host.SourceNode;
@@ -56,7 +57,6 @@ import io.livemirror.server.security.Authenticator;
 import io.livemirror.server.security.SecurityDirectory;
 import io.livemirror.session.SqlService;
 import io.livemirror.storage.StorageConfiguration;
-import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.engine.LocalStorageEngine;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.memory.MetadataBudget;
@@ -160,7 +160,7 @@ final class Node {
         Executor storageExecutor = startStorageExecutor();
         MemoryBudget storageBudget = new MemoryBudget(
                 memory.storageBytes(), memory.getMaxStorageBytes(), MetadataBudget.createForHeap(), storageExecutor);
-        StorageEngine storage = new LocalStorageEngine(
+        LocalStorageEngine storage = new LocalStorageEngine(
                 StorageConfiguration.createDefault(directory.resolve("storage-spill"), memory.storageBytes()),
                 storageBudget,
                 Disk.LOCAL,
@@ -174,6 +174,7 @@ final class Node {
                 catalogs,
                 storage,
                 fatalErrorHandler));
+        SnapshotService snapshots = addService(SnapshotService.start(catalogs, objectStore, storage, host));
         registration.watchReadiness(host::isReady);
         addService(new DelayMonitor());
         // With S3, the log's changes are written to the bucket, and the cache frees the space that local files need.
@@ -190,6 +191,7 @@ final class Node {
                 host.getWatermarks(),
                 host,
                 host.getPins()));
+        queries.setNamedSnapshots(snapshots.getOpenSnapshots());
         addService(MemoryBalancer.start(
                 memory, storageBudget, queries.getMemoryPool().getNativePool()));
         ConnectorHost connectors = addService(ConnectorHost.start(
@@ -209,6 +211,7 @@ final class Node {
                 connectors,
                 tableFiles,
                 history,
+                snapshots.getOpenSnapshots(),
                 Clock.SYSTEM,
                 security != null)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);

@@ -15,6 +15,7 @@ public sealed interface DefinitionStatement extends Statement {
         VIEW,
         MATERIALIZED_VIEW,
         INDEX,
+        SNAPSHOT,
         SOURCE,
         SCHEMA,
         ROLE;
@@ -24,7 +25,7 @@ public sealed interface DefinitionStatement extends Statement {
         }
 
         public boolean hasSchema() {
-            return this != SOURCE && this != SCHEMA && this != ROLE;
+            return this != SOURCE && this != SNAPSHOT && this != SCHEMA && this != ROLE;
         }
     }
 
@@ -205,4 +206,8 @@ public sealed interface DefinitionStatement extends Statement {
             List<QualifiedName> objectNames,
             List<String> roleNames)
             implements DefinitionStatement {}
+
+    /** {@code timestamp} is null for the newest state. */
+    record CreateSnapshot(
+            String name, boolean ifNotExists, @Nullable ExpressionNode timestamp) implements DefinitionStatement {}
 }

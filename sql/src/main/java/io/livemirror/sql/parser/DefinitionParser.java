@@ -36,12 +36,14 @@ import org.jspecify.annotations.Nullable;
 /** Parses the statements that define sources, views, schemas, roles and privileges. */
 final class DefinitionParser {
     private final TokenStream tokens;
+    private final ExpressionParser expressions;
     private final TableDefinitionParser tables;
     private final PrivilegeParser privileges;
     private final Supplier<Statement.Select> selectParser;
 
     DefinitionParser(TokenStream tokens, ExpressionParser expressions, Supplier<Statement.Select> selectParser) {
         this.tokens = tokens;
+        this.expressions = expressions;
         this.privileges = new PrivilegeParser(tokens);
         this.tables = new TableDefinitionParser(tokens, expressions);
         this.selectParser = selectParser;
@@ -87,6 +89,10 @@ final class DefinitionParser {
             return tables.parseCreateIndex(true);
         } else if (tokens.accept("source")) {
             return parseCreateSource();
+        } else if (tokens.accept("snapshot")) {
+            boolean ifNotExists = tokens.accept("if", "not", "exists");
+            return new DefinitionStatement.CreateSnapshot(
+                    tokens.readIdentifier(), ifNotExists, tokens.accept("at") ? expressions.parseExpression() : null);
         } else if (tokens.accept("schema")) {
             boolean ifNotExists = tokens.accept("if", "not", "exists");
             boolean isNamedAfterOwner = tokens.accept("authorization");

@@ -1,0 +1,174 @@
+package io.livemirror.cluster.snapshot;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.NamedSnapshot;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.catalog.Workspaces;
+import io.livemirror.cluster.query.SnapshotOptions;
+import io.livemirror.cluster.query.SnapshotRules;
+import io.livemirror.cluster.source.CheckpointReport;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.cluster.source.entry.SourceEntryCodec;
+import io.livemirror.cluster.source.entry.SourceSnapshot;
+import io.livemirror.cluster.source.host.SourceHost;
+import io.livemirror.cluster.source.host.SourceNode;
+import io.livemirror.core.time.Clock;
+import io.livemirror.storage.CheckpointArchive;
+import io.livemirror.storage.SourceStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** This node's part in making one pending snapshot ready. Every node runs the same steps, and holds the checkpoints of the sources that it leads. */
+final class SnapshotCapture {
+    private final NamedSnapshot snapshot;
+    private final CatalogService catalogs;
+    private final SnapshotObjects objects;
+    private final CheckpointArchive archive;
+    private final SourceHost host;
+    private @Nullable Set<Integer> sourceIds;
+    private boolean hasDefinitions;
+
+    SnapshotCapture(
+            NamedSnapshot snapshot,
+            CatalogService catalogs,
+            SnapshotObjects objects,
+            CheckpointArchive archive,
+            SourceHost host) {
+        this.snapshot = snapshot;
+        this.catalogs = catalogs;
+        this.objects = objects;
+        this.archive = archive;
+        this.host = host;
+    }
+
+    static List<SourceDefinition> listActiveSources(Catalog catalog) {
+        return SnapshotRules.selectSources(catalog, SnapshotOptions.DEFAULT);
+    }
+
+    /** Takes the steps that are possible now. */
+    void advanceCapture() throws IOException {
+        WatermarkView view = host.getWatermarks().getCurrentView();
+        Catalog catalog = catalogs.getCatalog();
+        Set<Integer> activeIds =
+                listActiveSources(catalog).stream().map(SourceDefinition::id).collect(Collectors.toSet());
+        if (Clock.SYSTEM.getWallMicros() < snapshot.timestampMicros()) {
+            return;
+        }
+        Set<Integer> ids = sourceIds != null ? sourceIds : objects.proposeSources(snapshot.id(), activeIds);
+        sourceIds = ids;
+        if (!hasDefinitions && ids.equals(activeIds)) {
+            if (catalog.version() < view.getCatalogVersion()
+                    || !ids.stream().allMatch(id -> hasAppliedSnapshot(view, id))) {
+                return;
+            }
+            objects.proposeDefinitions(snapshot.id(), extractDefinitions(catalog));
+        } else if (!hasDefinitions
+                && objects.store()
+                        .list(SnapshotObjects.formatDefinitionsKey(snapshot.id()))
+                        .isEmpty()) {
+            recordOutcome(
+                    snapshot.withFailure("a source was added or dropped before all sources had reached the timestamp"));
+            return;
+        }
+        hasDefinitions = true;
+        Set<Integer> pendingIds = objects.findSourcesWithoutCut(snapshot.id(), ids);
+        if (!activeIds.containsAll(pendingIds)
+                && !catalogs.refresh().sources().keySet().containsAll(pendingIds)) {
+            recordOutcome(snapshot.withFailure("a source was dropped before it had written a checkpoint"));
+        } else if (pendingIds.isEmpty()) {
+            long byteCount = 0;
+            for (int sourceId : ids) {
+                byteCount += objects.readCut(snapshot.id(), sourceId).byteCount();
+            }
+            recordOutcome(snapshot.withCompletion(byteCount));
+        } else {
+            for (Map.Entry<Integer, SourceSnapshot> newest :
+                    listLedCheckpoints().entrySet()) {
+                if (pendingIds.contains(newest.getKey())) {
+                    captureSource(newest.getKey(), newest.getValue());
+                }
+            }
+        }
+    }
+
+    private boolean hasAppliedSnapshot(WatermarkView view, int sourceId) {
+        SourceWatermark watermark = view.findSource(sourceId);
+        return watermark != null && watermark.watermarkMicros() >= snapshot.timestampMicros();
+    }
+
+    /** Rights and writable tables are always the current ones, so the stored catalog needs no password verifier and no file list. */
+    private static Catalog extractDefinitions(Catalog catalog) {
+        CatalogEditor editor = new CatalogEditor(catalog);
+        catalog.roles().keySet().forEach(editor::removeObject);
+        editor.updateWorkspaces(_ -> new Workspaces(new TreeMap<>(), Map.of(), List.of()));
+        catalog.sources().values().stream()
+                .filter(SourceDefinition::staged)
+                .forEach(source -> editor.removeObject(source.id()));
+        return editor.getCatalog();
+    }
+
+    private void captureSource(int sourceId, SourceSnapshot newest) throws IOException {
+        SourceStore store = host.findStore(sourceId);
+        if (store == null
+                || !(newest.state().finished()
+                        || newest.state().progress().watermarkMicros() >= snapshot.timestampMicros())) {
+            return;
+        }
+        String name = newest.checkpointName();
+        if (name != null) {
+            boolean isNewest = archive.describeCheckpoint(sourceId, name).horizon() <= snapshot.timestampMicros();
+            name = isNewest ? name : archive.findCheckpoint(sourceId, snapshot.timestampMicros());
+            if (name == null) {
+                recordLostHistory(sourceId);
+                return;
+            }
+            List<String> keys = archive.describeCheckpoint(sourceId, name).keys();
+            objects.writeHold(snapshot.id(), sourceId, name, keys);
+            // No deletion has missed the hold if the checkpoint is still the newest, or still retained for the leases.
+            if (!name.equals(
+                    isNewest
+                            ? listLedCheckpoints()
+                                    .getOrDefault(sourceId, SourceSnapshot.EMPTY)
+                                    .checkpointName()
+                            : archive.findCheckpoint(sourceId, snapshot.timestampMicros()))) {
+                return;
+            }
+            if (!Set.copyOf(objects.store().list("sources/" + sourceId + "/")).containsAll(keys)) {
+                recordLostHistory(sourceId);
+                return;
+            }
+        }
+        long byteCount = store.getTableStatistics().stream()
+                .mapToLong(table -> table.fileBytes() + table.indexRunBytes())
+                .sum();
+        objects.proposeCut(snapshot.id(), sourceId, new SnapshotObjects.Cut(name, byteCount));
+    }
+
+    private Map<Integer, SourceSnapshot> listLedCheckpoints() {
+        return host.callNode(SourceNode::describeCheckpoints).stream()
+                .collect(Collectors.toMap(
+                        CheckpointReport::sourceId, report -> SourceEntryCodec.decodeSnapshot(report.snapshot())));
+    }
+
+    private void recordLostHistory(int sourceId) {
+        SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
+        recordOutcome(snapshot.withFailure("no checkpoint of source \"%s\" has the timestamp"
+                .formatted(source == null ? sourceId : source.name())));
+    }
+
+    private void recordOutcome(NamedSnapshot outcome) {
+        catalogs.update(editor -> {
+            if (editor.getCatalog().snapshots().contains(snapshot)) {
+                editor.putSnapshot(outcome);
+            }
+        });
+    }
+}

@@ -1,0 +1,155 @@
+package io.livemirror.cluster.snapshot;
+
+import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.NamedSnapshot;
+import io.livemirror.cluster.source.host.SourceHost;
+import io.livemirror.cluster.source.pin.SnapshotLease;
+import io.livemirror.core.time.Clock;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.storage.CheckpointArchive;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's work on named snapshots: it leases the timestamps of the pending ones, completes them, and deletes the objects of the dropped ones.
+ * Every node takes its own leases, so a snapshot depends on no single process.
+ */
+public final class SnapshotService implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
+    /** A lease starts this long before its timestamp, which covers the clocks of sources and nodes that are ahead. */
+    private static final long LEASE_ADVANCE_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private static final long POLL_INTERVAL_MILLIS = 250;
+
+    private final CatalogService catalogs;
+    private final SnapshotObjects objects;
+    private final CheckpointArchive archive;
+    private final SourceHost host;
+    private final OpenSnapshots openSnapshots;
+    private final Map<NamedSnapshot, SnapshotCapture> captures = new HashMap<>();
+    /** One thread can be blocked by the object store while the other starts a lease. */
+    private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
+            2, Thread.ofVirtual().name("named-snapshots").factory());
+
+    private Map<NamedSnapshot, SnapshotLease> leases = Map.of();
+    private List<NamedSnapshot> knownSnapshots = List.of();
+    private volatile boolean mayHaveGarbage = true;
+    private boolean isFailing;
+
+    private SnapshotService(
+            CatalogService catalogs, ObjectStore objectStore, CheckpointArchive archive, SourceHost host) {
+        this.catalogs = catalogs;
+        this.archive = archive;
+        this.host = host;
+        objects = new SnapshotObjects(objectStore);
+        openSnapshots = new OpenSnapshots(catalogs, objects, archive);
+    }
+
+    /** Call this as soon as {@code host} has started, before its horizons advance. */
+    public static SnapshotService start(
+            CatalogService catalogs, ObjectStore objectStore, CheckpointArchive archive, SourceHost host) {
+        SnapshotService service = new SnapshotService(catalogs, objectStore, archive, host);
+        catalogs.addListener(_ -> service.updateLeases());
+        for (Runnable task : List.<Runnable>of(service::updateLeases, service::advanceSnapshots)) {
+            var _ = service.executor.scheduleWithFixedDelay(task, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        return service;
+    }
+
+    public OpenSnapshots getOpenSnapshots() {
+        return openSnapshots;
+    }
+
+    @Override
+    public void close() {
+        executor.shutdown();
+        openSnapshots.close();
+    }
+
+    private synchronized void updateLeases() {
+        Catalog catalog = catalogs.getCatalog();
+        if (!catalog.snapshots().equals(knownSnapshots)) {
+            knownSnapshots = catalog.snapshots();
+            mayHaveGarbage = true;
+        }
+        Map<NamedSnapshot, SnapshotLease> current = new HashMap<>();
+        for (NamedSnapshot snapshot : listDueSnapshots(catalog)) {
+            SnapshotLease lease = SnapshotLease.create(
+                    ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
+                    snapshot.timestampMicros(),
+                    SnapshotCapture.listActiveSources(catalog),
+                    true,
+                    0);
+            SnapshotLease previous = leases.get(snapshot);
+            if (previous != null && previous.sourceIds().equals(lease.sourceIds())) {
+                current.put(snapshot, previous);
+            } else if (!lease.sourceIds().isEmpty()) {
+                current.put(snapshot, lease);
+                host.getPins().addLease(lease);
+            }
+        }
+        leases.values().stream().filter(lease -> !current.containsValue(lease)).forEach(host.getPins()::removeLease);
+        leases = current;
+    }
+
+    private static List<NamedSnapshot> listDueSnapshots(Catalog catalog) {
+        return catalog.snapshots().stream()
+                .filter(snapshot -> snapshot.state() == NamedSnapshot.State.PENDING
+                        && snapshot.timestampMicros() <= Clock.SYSTEM.getWallMicros() + LEASE_ADVANCE_MICROS)
+                .toList();
+    }
+
+    private void advanceSnapshots() {
+        try {
+            openSnapshots.closeIdleEntries();
+            List<NamedSnapshot> snapshots = listDueSnapshots(catalogs.getCatalog());
+            captures.keySet().retainAll(snapshots);
+            for (NamedSnapshot snapshot : snapshots) {
+                captures.computeIfAbsent(snapshot, _ -> new SnapshotCapture(snapshot, catalogs, objects, archive, host))
+                        .advanceCapture();
+            }
+            if ((mayHaveGarbage || isFailing)
+                    && catalogs.getCatalog().features().hasLevel3()) {
+                mayHaveGarbage = false;
+                deleteGarbage();
+            }
+            isFailing = false;
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            if (!isFailing && !executor.isShutdown()) {
+                LOGGER.warn("Cannot update the objects of named snapshots, and will retry: {}", e.toString());
+            }
+            isFailing = true;
+        }
+    }
+
+    private void deleteGarbage() throws IOException {
+        Map<String, Long> snapshotIdsByKey = objects.listKeys();
+        snapshotIdsByKey.values().removeAll(listLiveIds(catalogs.getCatalog()));
+        if (!snapshotIdsByKey.isEmpty()) {
+            // A snapshot is in the catalog before it has an object, so the catalog is read after the listing.
+            catalogs.repairStore();
+            snapshotIdsByKey.values().removeAll(listLiveIds(catalogs.refresh()));
+            for (String key : snapshotIdsByKey.keySet()) {
+                objects.store().delete(key);
+            }
+        }
+    }
+
+    private static Set<Long> listLiveIds(Catalog catalog) {
+        return catalog.snapshots().stream()
+                .filter(snapshot -> snapshot.state() != NamedSnapshot.State.FAILED)
+                .map(NamedSnapshot::id)
+                .collect(Collectors.toSet());
+    }
+}
