@@ -5,8 +5,10 @@ import { createResultTable } from "./table.js";
 
 // The suffix identifies this page's query in system.queries, so that it can be cancelled.
 const APPLICATION_NAME = `console ${crypto.getRandomValues(new Uint32Array(1))[0].toString(16)}`;
+const LIVE_INTERVAL_MILLIS = 500;
 const runButton = document.getElementById("run");
 const cancelButton = document.getElementById("cancel");
+const liveCheckbox = document.getElementById("live");
 const output = document.getElementById("results");
 
 export function initializeEditor() {
@@ -25,7 +27,12 @@ async function runEditorText() {
   setRunning(true);
   output.replaceChildren(createElement("p", "Running"));
   try {
-    output.replaceChildren(...renderResults(await runSql(sql, APPLICATION_NAME)));
+    do {
+      const response = await runSql(sql, APPLICATION_NAME);
+      output.replaceChildren(...renderResults(response));
+      liveCheckbox.checked &&= response.results.every(isRepeatable);
+      if (liveCheckbox.checked) await waitForNextRun();
+    } while (liveCheckbox.checked);
   } catch (error) {
     showError(error);
     if (error.body?.results) output.prepend(...renderResults(error.body));
@@ -35,7 +42,18 @@ async function runEditorText() {
   }
 }
 
+/** Only queries return columns, so a script that writes runs once. */
+function isRepeatable(result) {
+  return result.column_names.length > 0 || result.command_tag === "SET";
+}
+
+/** A hidden tab gets no animation frame, and so runs no query. */
+function waitForNextRun() {
+  return new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), LIVE_INTERVAL_MILLIS));
+}
+
 function cancelQuery() {
+  liveCheckbox.checked = false;
   const sql = `SELECT pg_cancel_backend(process_id) FROM system.queries WHERE application_name = '${APPLICATION_NAME}'`;
   // With keepalive, the request outlives the page.
   runSql(sql, STATUS_APPLICATION_NAME, { keepalive: true }).catch(showError);

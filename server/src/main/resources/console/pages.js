@@ -99,7 +99,7 @@ let cachedHistory = null;
 async function listSlowestQueries() {
   if (cachedHistory === null || performance.now() > cachedHistory.expiryMillis) {
     const rows = await queryStatus(`
-      SELECT * FROM system.query_history WHERE started_at > now() - interval '24 hours' AND query IS NOT NULL
+      SELECT * FROM system.query_history WHERE started_at > now() - interval '24 hours' AND query !~* '(^|[( ])subscribe[( ]'
         AND application_name NOT IN ('${STATUS_APPLICATION_NAME}', 'warm-up') ORDER BY duration_ms DESC LIMIT 50`);
     cachedHistory = { rows, expiryMillis: performance.now() + HISTORY_REFRESH_INTERVAL_MILLIS };
   }

@@ -287,6 +287,22 @@ class ConsoleTest {
     }
 
     @Test
+    void liveQueryRepeatsUntilItIsCanceled() throws Exception {
+        openPage(1, "#sql");
+        browser.findElement("#live").click();
+        runInEditor("SELECT count(*) FROM pg_roles WHERE rolname = 'live'");
+        waitUntil(() -> assertThat(browser.listTexts("#results td")).containsExactly("0"));
+        cluster.execute("CREATE ROLE live");
+        waitUntil(() -> assertThat(browser.listTexts("#results td")).containsExactly("1"));
+        browser.findElement("#cancel").click();
+        waitUntil(() -> assertThat(browser.findElement("#run").isEnabled()).isTrue());
+        browser.findElement("#live").click();
+        runInEditor("DROP ROLE live");
+        waitUntil(() -> assertThat(browser.findElement("#live").isSelected()).isFalse());
+        assertThat(browser.getText("#results")).startsWith("DROP ROLE");
+    }
+
+    @Test
     void eachResultHasItsOwnEndTime() throws IOException {
         openPage(1, "#sql");
         browser.evaluateScript("""

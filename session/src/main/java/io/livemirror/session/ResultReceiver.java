@@ -31,4 +31,7 @@ public interface ResultReceiver {
     void onSuspension();
 
     void onEmptyQuery();
+
+    /** The result continues later, so the client should get the rows so far. */
+    default void onPause() {}
 }

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,13 @@ final class RowSource implements AutoCloseable {
     private final OptionalLong snapshotMicros;
     private final Runnable closer;
     private Runnable accessCheck = () -> {};
+    private @Nullable BooleanSupplier boundaryTest;
     private @Nullable RowSource parent;
     /** The last result of {@link #limitRows}, which has yet to read {@code unreadRowCount} rows. */
     private @Nullable RowSource child;
 
     private long unreadRowCount;
+    private boolean fetchesAll;
     private @Nullable Batch batch;
     private int rowIndex;
     private boolean hasFailed;
@@ -56,6 +59,7 @@ final class RowSource implements AutoCloseable {
         RowSource limited = new RowSource(this::readFetchedRows, snapshotMicros, () -> {});
         child = limited;
         unreadRowCount = rowCount;
+        fetchesAll = rowCount == Long.MAX_VALUE;
         limited.remainingRowCount = rowCount;
         limited.parent = this;
         limited.accessCheck = accessCheck;
@@ -65,6 +69,16 @@ final class RowSource implements AutoCloseable {
     private @Nullable Batch readFetchedRows(long maxRowCount) {
         Batch rows = readBatch(maxRowCount);
         unreadRowCount = rows == null ? 0 : unreadRowCount - rows.rowCount();
+        RowSource limited = child;
+        if (rows != null
+                && limited != null
+                && fetchesAll
+                && batch == null
+                && boundaryTest != null
+                && boundaryTest.getAsBoolean()) {
+            unreadRowCount = 0;
+            limited.remainingRowCount = rows.rowCount();
+        }
         return rows;
     }
 
@@ -80,6 +94,16 @@ final class RowSource implements AutoCloseable {
             limited.hasFailed = true;
             limited.hasFailed = readFetchedRows(unreadRowCount) != null || hadFailed;
         }
+    }
+
+    /** Makes this an endless source, whose FETCH ALL ends at the first batch after which {@code test} holds. */
+    void setBoundaryTest(BooleanSupplier test) {
+        boundaryTest = test;
+    }
+
+    /** Returns whether a query can be running between two reads. */
+    boolean mayHoldQuery() {
+        return boundaryTest == null && parent == null && remainingRowCount > 0;
     }
 
     void setAccessCheck(Runnable check) {

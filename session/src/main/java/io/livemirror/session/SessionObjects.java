@@ -99,6 +99,10 @@ public final class SessionObjects {
         return byteCount;
     }
 
+    boolean mayHoldQuery() {
+        return portals.values().stream().anyMatch(portal -> portal.rows != null && portal.rows.mayHoldQuery());
+    }
+
     boolean hasPortals() {
         return !portals.isEmpty();
     }

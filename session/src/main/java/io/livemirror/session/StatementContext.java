@@ -63,7 +63,7 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
         this.role = authorization.currentRole();
         this.timeZone = state.getTimeZone();
         this.transactionMicros = state.transaction.getStartMicros();
-        this.statementMicros = state.activity.getStartMicros();
+        this.statementMicros = Math.max(transactionMicros, state.activity.getStartMicros());
     }
 
     List<Batch> readVirtualTable(String qualifiedName) {

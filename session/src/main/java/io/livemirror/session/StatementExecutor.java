@@ -61,7 +61,8 @@ final class StatementExecutor {
                         : queries.planQuery(parsed.text(), select, declaredTypes)
                                 .query();
         List<Column> columns = switch (parsed.statement()) {
-            case Statement.Select _ -> Objects.requireNonNull(query).columns();
+            case Statement.Select result ->
+                describeResult(result, Objects.requireNonNull(query).columns());
             case Statement.Explain _ -> EXPLAIN_COLUMNS;
             case ShowSetting show -> SessionCommands.describeShow(show);
             case Execute execute -> getPreparedStatement(execute.name()).columns();
@@ -159,7 +160,8 @@ final class StatementExecutor {
 
     private RowSource openRows(PreparedStatement statement, List<Literal> parameters) {
         return switch (Objects.requireNonNull(statement.parsed()).statement()) {
-            case Statement.Select _ -> queries.startQuery(statement, parameters, statement.columns());
+            case Statement.Select select ->
+                startResult(select, statement, parameters, Objects.requireNonNull(statement.columns()));
             case Statement.Explain explain -> queries.explainQuery(statement, parameters, explain.analyze());
             case ShowSetting show -> commands.showSettings(show);
             case Fetch fetch -> {
@@ -174,6 +176,18 @@ final class StatementExecutor {
             }
             default -> throw createUnrunnable();
         };
+    }
+
+    private static List<Column> describeResult(Statement.Select select, List<Column> queryColumns) {
+        return select.subscriptionInterval() == null ? queryColumns : Subscription.describeColumns(queryColumns);
+    }
+
+    private RowSource startResult(
+            Statement.Select select, PreparedStatement statement, List<Literal> parameters, List<Column> columns) {
+        String interval = select.subscriptionInterval();
+        return interval == null
+                ? queries.startQuery(statement, parameters, columns)
+                : Subscription.start(state, queries, statement, parameters, columns, interval);
     }
 
     private String runCommand(Portal portal, Statement statement, Mode mode) {
@@ -206,10 +220,10 @@ final class StatementExecutor {
     }
 
     private String runCopy(Portal portal, Statement.CopyTo copy) {
-        List<Column> columns = queries.describeSelect(portal.statement);
+        List<Column> columns = describeResult(copy.select(), queries.describeSelect(portal.statement));
         CopyEncoder encoder = new CopyEncoder(
                 CopyOptions.parse(copy.options(), columns, false), columns, state.getTimeZone(), state.receiver);
-        try (RowSource rows = queries.startQuery(portal.statement, portal.parameters, columns)) {
+        try (RowSource rows = startResult(copy.select(), portal.statement, portal.parameters, columns)) {
             state.reportSnapshot(rows.getSnapshotMicros(), true);
             encoder.writeHeader();
             long rowCount = transferRows(rows, Long.MAX_VALUE, encoder::writeRows);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,24 @@ final class Transaction {
 
     long getStartMicros() {
         return startMicros;
+    }
+
+    /** Calls {@code action}, in which {@code now()} is the time of this call. */
+    <T> T callAtCurrentTime(Supplier<T> action) {
+        long savedMicros = startMicros;
+        startMicros = service.environment.clock().getWallMicros();
+        try {
+            return action.get();
+        } finally {
+            startMicros = savedMicros;
+        }
+    }
+
+    /** Gives up the table files that only finished queries have read. */
+    void releaseUnusedFiles() {
+        if (definitions == null && !objects.mayHoldQuery()) {
+            tables.releaseFiles();
+        }
     }
 
     String getIsolationLevel() {

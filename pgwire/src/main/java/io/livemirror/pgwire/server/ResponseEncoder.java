@@ -200,6 +200,12 @@ final class ResponseEncoder implements ResultReceiver {
         writer.writeEmptyMessage('I');
     }
 
+    @Override
+    public void onPause() {
+        replyRowCount = 0;
+        flush();
+    }
+
     private void countRow() {
         if (++replyRowCount == EXPORT_ROW_COUNT) {
             ThreadPriority.lowerCurrentThread();

@@ -2,6 +2,7 @@ package io.livemirror.sql.ast;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A SQL statement. The parser itself refuses unsupported statements (0A000). */
 public sealed interface Statement
@@ -15,8 +16,16 @@ public sealed interface Statement
      * SELECT, VALUES or TABLE.
      *
      * @param stalenessHints the arguments of its {@code max_staleness} hints, such as {@code 50ms}
+     * @param subscriptionInterval the text of the interval if the query is that of a SUBSCRIBE
      */
-    record Select(Query query, List<String> stalenessHints) implements Statement {}
+    record Select(
+            Query query,
+            List<String> stalenessHints,
+            @Nullable String subscriptionInterval) implements Statement {
+        public Select(Query query, List<String> stalenessHints) {
+            this(query, stalenessHints, null);
+        }
+    }
 
     record Explain(Select select, boolean analyze) implements Statement {}
 

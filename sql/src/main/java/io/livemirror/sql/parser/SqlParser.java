@@ -146,19 +146,36 @@ public final class SqlParser {
         } else if (tokens.peekToken().isAnyOf(UNSUPPORTED_COMMANDS)) {
             throw tokens.createUnsupported(tokens.peekToken().text().toUpperCase(Locale.ROOT));
         }
-        Statement statement =
-                new SessionStatementParser(tokens, queries.getExpressionParser(), this::parseSelect).parseStatement();
+        Statement statement = new SessionStatementParser(
+                        tokens, queries.getExpressionParser(), this::parseSelectOrSubscription)
+                .parseStatement();
         if (statement == null) {
             statement = new DefinitionParser(tokens, queries.getExpressionParser(), this::parseSelect).parseStatement();
         }
         if (statement == null) {
             statement = new WriteParser(tokens, queries, this::consumeHints).parseStatement();
         }
-        return statement == null ? parseSelect() : statement;
+        return statement == null ? parseSelectOrSubscription() : statement;
     }
 
     private Statement.Select parseSelect() {
         return new Statement.Select(queries.parseQuery(), consumeHints());
+    }
+
+    private Statement.Select parseSelectOrSubscription() {
+        if (!tokens.accept("subscribe")) {
+            return parseSelect();
+        }
+        Query query = tokens.isAt("(")
+                ? queries.parseParenthesizedQuery()
+                : QueryParser.createTableQuery(tokens.readQualifiedName(), List.of());
+        String interval = "1s";
+        if (tokens.accept("with")) {
+            tokens.expect("(", "interval", "=");
+            interval = tokens.readString();
+            tokens.expect(")");
+        }
+        return new Statement.Select(query, consumeHints(), interval);
     }
 
     /** Removes the hints that precede the end of the current statement, and returns their staleness limits. */
@@ -199,9 +216,12 @@ public final class SqlParser {
     }
 
     private Statement parseCopy() {
-        Query query;
-        if (tokens.isAt("(")) {
-            query = queries.parseParenthesizedQuery();
+        Statement.Select select;
+        if (tokens.peekToken(1).is("subscribe") && tokens.accept("(")) {
+            select = parseSelectOrSubscription();
+            tokens.expect(")");
+        } else if (tokens.isAt("(")) {
+            select = new Statement.Select(queries.parseParenthesizedQuery(), consumeHints());
         } else {
             QualifiedName table = tokens.readQualifiedName();
             List<String> columnNames = tokens.readOptionalColumnNames();
@@ -210,13 +230,13 @@ public final class SqlParser {
             } else if (tokens.isAt("from")) {
                 throw tokens.createUnsupported("COPY from a source other than STDIN");
             }
-            query = QueryParser.createTableQuery(table, columnNames);
+            select = new Statement.Select(QueryParser.createTableQuery(table, columnNames), consumeHints());
         }
         tokens.expect("to");
         if (!tokens.accept("stdout")) {
             throw tokens.createUnsupported("COPY to a destination other than STDOUT");
         }
-        return new Statement.CopyTo(new Statement.Select(query, consumeHints()), parseCopyOptions());
+        return new Statement.CopyTo(select, parseCopyOptions());
     }
 
     private Map<String, String> parseCopyOptions() {
