@@ -102,7 +102,7 @@ record PendingDefinitions(
     private boolean mayRemoveRights() {
         return changes.stream()
                 .anyMatch(change -> change.commandTag()
-                        .matches("REVOKE|(ALTER|DROP|REVOKE) ROLE|REASSIGN OWNED|ALTER (SCHEMA|VIEW)"));
+                        .matches("REVOKE|(ALTER|DROP|REVOKE) ROLE|REASSIGN OWNED|ALTER (SCHEMA|VIEW)|.* POLICY"));
     }
 
     boolean changesSources() {

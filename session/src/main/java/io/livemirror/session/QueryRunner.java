@@ -20,6 +20,7 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.relation.Constants;
 import io.livemirror.definition.relation.KnownEnums;
+import io.livemirror.definition.relation.PolicySelector;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.security.Privileges;
@@ -268,11 +269,18 @@ final class QueryRunner {
         SnapshotCatalog named = SnapshotCatalog.resolveSetting(state, catalog);
         catalog = named == null ? catalog : named.catalog();
         CatalogLookup lookup = createLookup(catalog);
+        Catalog roleCatalog = state.getRoleCatalog();
+        Catalog base = conflict == null
+                ? committed
+                : Objects.requireNonNull(state.transaction.getDefinitions()).base();
+        PolicySelector policies = new PolicySelector(
+                catalog, roleCatalog, base.nextId(), checksPrivileges ? state.getCurrentRole() : null);
         PlannedQuery query = state.service.planner.planQuery(
-                text,
+                text.concat(policies.formatPlanVariant()),
                 select,
                 declaredTypes,
-                state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources(),
+                (state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources())
+                        .withPolicies(policies),
                 state.settings.getValue(Settings.EXCHANGE_MIN_ROWS));
         Privileges privileges = Privileges.requireSelect(
                 state.getCurrentRole(),
@@ -282,11 +290,9 @@ final class QueryRunner {
                                 .filter(RelationRead::isThroughView)
                                 .toList(),
                 catalog,
-                conflict == null
-                        ? committed
-                        : Objects.requireNonNull(state.transaction.getDefinitions())
-                                .base(),
-                state.getRoleCatalog());
+                base,
+                roleCatalog);
+        PolicyRules.checkSettings(query.reads(), state.settings);
         if (conflict != null
                 && (!listWritableTables(query, catalog).isEmpty() || !readsSameRelations(query, catalog, committed))) {
             throw new LivemirrorException(

@@ -1,10 +1,12 @@
 package io.livemirror.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,18 +14,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownerIds the owning role by relation id; the superusers own every other relation
  * @param schemas by name; every other schema is {@link Namespace#SHARED_SCHEMA}
+ * @param rowSecurity by table id
  */
 public record AccessControl(
         List<Membership> memberships,
         Map<Integer, Integer> ownerIds,
         Map<String, Namespace> schemas,
         Namespace database,
-        List<DefaultPrivilege> defaultPrivileges) {
+        List<DefaultPrivilege> defaultPrivileges,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, RowSecurity> rowSecurity) {
     /** As an owner or a creator, stands for all superusers and sources. */
     public static final int SUPERUSERS_ID = -1;
 
     static final AccessControl INITIAL =
-            new AccessControl(List.of(), Map.of(), Map.of(), Namespace.INITIAL_DATABASE, List.of());
+            new AccessControl(List.of(), Map.of(), Map.of(), Namespace.INITIAL_DATABASE, List.of(), Map.of());
 
     /** Gives {@code memberId} the rights of {@code groupId}. */
     public record Membership(int groupId, int memberId) {}
@@ -41,6 +45,7 @@ public record AccessControl(
         ownerIds = Map.copyOf(ownerIds);
         schemas = Map.copyOf(schemas);
         defaultPrivileges = List.copyOf(defaultPrivileges);
+        rowSecurity = rowSecurity == null ? Map.of() : Map.copyOf(rowSecurity);
     }
 
     /** Returns the owner of what {@code role} creates. */
@@ -70,32 +75,57 @@ public record AccessControl(
                 || schemas.values().stream().anyMatch(schema -> schema.ownerId() == roleId);
     }
 
+    public RowSecurity getRowSecurity(int tableId) {
+        return rowSecurity.getOrDefault(tableId, RowSecurity.NONE);
+    }
+
+    public Stream<RowSecurity.Policy> streamPolicies() {
+        return rowSecurity.values().stream().flatMap(security -> security.policies().stream());
+    }
+
+    public AccessControl withRowSecurity(int tableId, RowSecurity security) {
+        Map<Integer, RowSecurity> newRowSecurity = new HashMap<>(rowSecurity);
+        newRowSecurity.put(tableId, security);
+        newRowSecurity.remove(tableId, RowSecurity.NONE);
+        return new AccessControl(memberships, ownerIds, schemas, database, defaultPrivileges, newRowSecurity);
+    }
+
     public AccessControl withMembership(Membership membership, boolean isPresent) {
         return new AccessControl(
-                setElement(memberships, membership, isPresent), ownerIds, schemas, database, defaultPrivileges);
+                setElement(memberships, membership, isPresent),
+                ownerIds,
+                schemas,
+                database,
+                defaultPrivileges,
+                rowSecurity);
     }
 
     public AccessControl withDefaultPrivilege(DefaultPrivilege privilege, boolean isPresent) {
         return new AccessControl(
-                memberships, ownerIds, schemas, database, setElement(defaultPrivileges, privilege, isPresent));
+                memberships,
+                ownerIds,
+                schemas,
+                database,
+                setElement(defaultPrivileges, privilege, isPresent),
+                rowSecurity);
     }
 
     public AccessControl withOwner(int relationId, int ownerId) {
         Map<Integer, Integer> newOwnerIds = new HashMap<>(ownerIds);
         newOwnerIds.put(relationId, ownerId);
         newOwnerIds.remove(relationId, SUPERUSERS_ID);
-        return new AccessControl(memberships, newOwnerIds, schemas, database, defaultPrivileges);
+        return new AccessControl(memberships, newOwnerIds, schemas, database, defaultPrivileges, rowSecurity);
     }
 
     /** Replaces a schema, or the database if {@code schemaName} is null. */
     public AccessControl withNamespace(@Nullable String schemaName, Namespace namespace) {
         if (schemaName == null) {
-            return new AccessControl(memberships, ownerIds, schemas, namespace, defaultPrivileges);
+            return new AccessControl(memberships, ownerIds, schemas, namespace, defaultPrivileges, rowSecurity);
         }
         Map<String, Namespace> newSchemas = new HashMap<>(schemas);
         newSchemas.put(schemaName, namespace);
         newSchemas.remove(schemaName, Namespace.SHARED_SCHEMA);
-        return new AccessControl(memberships, ownerIds, newSchemas, database, defaultPrivileges);
+        return new AccessControl(memberships, ownerIds, newSchemas, database, defaultPrivileges, rowSecurity);
     }
 
     AccessControl withoutSchema(String schemaName) {
@@ -106,7 +136,8 @@ public record AccessControl(
                         database,
                         defaultPrivileges.stream()
                                 .filter(entry -> !schemaName.equals(entry.schemaName))
-                                .toList())
+                                .toList(),
+                        rowSecurity)
                 .withNamespace(schemaName, Namespace.SHARED_SCHEMA);
     }
 
@@ -114,6 +145,9 @@ public record AccessControl(
     AccessControl withoutObject(int id) {
         Map<String, Namespace> newSchemas = new HashMap<>(schemas);
         newSchemas.replaceAll((_, schema) -> schema.withoutGrantee(id));
+        Map<Integer, RowSecurity> newRowSecurity = new HashMap<>(rowSecurity);
+        newRowSecurity.replaceAll((tableId, security) -> tableId == id ? RowSecurity.NONE : security.withoutView(id));
+        newRowSecurity.values().removeIf(RowSecurity.NONE::equals);
         return new AccessControl(
                         memberships.stream()
                                 .filter(entry -> entry.groupId != id && entry.memberId != id)
@@ -123,7 +157,8 @@ public record AccessControl(
                         database.withoutGrantee(id),
                         defaultPrivileges.stream()
                                 .filter(entry -> entry.creatorId != id && entry.granteeId != id)
-                                .toList())
+                                .toList(),
+                        newRowSecurity)
                 .withOwner(id, SUPERUSERS_ID);
     }
 
@@ -136,6 +171,9 @@ public record AccessControl(
         AccessControl before = previous.getAccess();
         AccessControl after = next.getAccess();
         return !Set.copyOf(after.memberships).containsAll(before.memberships)
+                || !after.rowSecurity.equals(before.rowSecurity)
+                || (!after.memberships.equals(before.memberships)
+                        && !after.streamPolicies().allMatch(RowSecurity.Policy::isPermissive))
                 || !before.database.isCoveredBy(after.database)
                 || previous.schemaNames().stream()
                         .anyMatch(name -> !before.getNamespace(name).isCoveredBy(after.getNamespace(name)))

@@ -2,9 +2,11 @@ package io.livemirror.cluster.catalog;
 
 import io.livemirror.protocol.transport.FeatureRange;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -129,6 +131,31 @@ public final class CatalogEditor {
                         grantee.grants(), new Grant(entry.privilege(), relationId, List.of()), true)));
             }
         }
+    }
+
+    /** Gives a table without row security that of {@code fromId}, and returns the copies of the hidden views, which still read that one. */
+    public Set<Integer> copyRowSecurity(int fromId, int toId) {
+        RowSecurity original = access.getRowSecurity(fromId);
+        Set<Integer> viewIds = new HashSet<>();
+        if (access.getRowSecurity(toId).equals(RowSecurity.NONE)) {
+            RowSecurity copy = new RowSecurity(original.isEnabled(), original.isForced(), List.of());
+            for (RowSecurity.Policy policy : original.policies()) {
+                ViewDefinition view = Objects.requireNonNull(views.get(policy.viewId()));
+                int viewId = allocateId();
+                putView(new ViewDefinition(
+                        viewId,
+                        view.schemaName(),
+                        policy.name() + "_" + viewId,
+                        view.columnNames(),
+                        view.queryText(),
+                        view.referencedRelationIds(),
+                        view.binding()));
+                copy = copy.withPolicy(policy.withView(viewId));
+                viewIds.add(viewId);
+            }
+            access = access.withRowSecurity(toId, copy);
+        }
+        return viewIds;
     }
 
     public void updateWorkspaces(UnaryOperator<Workspaces> update) {

@@ -68,6 +68,16 @@ public final class RoleRights {
                 relationId, Grant.Privilege.SELECT, columnIds -> columnIds.isEmpty() || columnIds.contains(columnId));
     }
 
+    /** Returns the policies that filter a table for the role, or null if it is exempt. Without a permissive one it reads no row. */
+    public @Nullable List<RowSecurity.Policy> findPolicies(int tableId) {
+        RowSecurity security = catalog.getAccess().getRowSecurity(tableId);
+        return !security.isEnabled() || role.administrator() || (ownsRelation(tableId) && !security.isForced())
+                ? null
+                : security.policies().stream()
+                        .filter(policy -> policy.roleIds().stream().anyMatch(this::isMemberOf))
+                        .toList();
+    }
+
     private boolean hasGrant(int objectId, Grant.Privilege privilege, Predicate<List<Integer>> coversColumns) {
         if (ownsRelation(objectId)) {
             return true;

@@ -34,6 +34,13 @@ public record ViewDefinition(
         this(id, schemaName, name, columnNames, queryText, referencedRelationIds, null);
     }
 
+    /** The hidden view of a policy is named after that, with its id as a suffix. */
+    public String formatDescription() {
+        return schemaName.equals(RowSecurity.SCHEMA_NAME)
+                ? "policy " + name.substring(0, name.lastIndexOf('_'))
+                : "view " + name;
+    }
+
     public ViewDefinition withBinding(@Nullable ViewBinding newBinding) {
         return new ViewDefinition(id, schemaName, name, columnNames, queryText, referencedRelationIds, newBinding);
     }

@@ -129,6 +129,8 @@ public final class DefinitionCompiler {
             case CreateIndex create -> IndexStatements.compileCreate(create, searchPath);
             case SetComment comment -> CommentStatement.compileComment(comment, searchPath);
             case DefinitionStatement.CreateSnapshot create -> SnapshotStatements.compileCreate(create, context);
+            case DefinitionStatement.PolicyStatement policy ->
+                new PolicyStatements(searchPath, context, role).compilePolicy(policy);
             case SetQuota quota -> WritableTableStatements.compileQuota(quota);
             case CreateTable create -> tables.compileCreate(create);
             case AlterTable alter -> tables.compileAlter(alter);

@@ -69,6 +69,7 @@ final class DefinitionPermissions {
             case AlterTable alter -> requireOwnership(alter.name(), false);
             case RenameView rename -> requireOwnership(rename.name(), false);
             case CreateIndex create -> requireOwnership(create.table(), false);
+            case DefinitionStatement.PolicyStatement policy -> requireOwnership(policy.table(), false);
             case SetComment comment -> requireOwnership(comment.name(), false);
             case Drop drop when drop.kind() == ObjectKind.INDEX -> drop.names().forEach(this::requireIndexOwnership);
             case CreateView create -> {

@@ -111,6 +111,13 @@ final class DropStatements {
                         "role \"%s\" cannot be dropped because it owns objects; drop them or use REASSIGN OWNED"
                                 .formatted(name));
             }
+            if (catalog.getAccess()
+                    .streamPolicies()
+                    .anyMatch(policy -> policy.roleIds().contains(role.id()))) {
+                throw new LivemirrorException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "role \"%s\" cannot be dropped because a policy names it; see pg_policies".formatted(name));
+            }
             objectIds.add(role.id());
         }
         return role != null;
@@ -146,6 +153,9 @@ final class DropStatements {
 
     private static void collectDependentViews(
             Catalog catalog, boolean cascade, Set<Integer> objectIds, Consumer<String> notices) {
+        for (int tableId : List.copyOf(objectIds)) {
+            catalog.getAccess().getRowSecurity(tableId).policies().forEach(policy -> objectIds.add(policy.viewId()));
+        }
         for (int objectId : List.copyOf(objectIds)) {
             for (ViewDefinition view : ViewStatements.listDependentViews(catalog, objectId)) {
                 if (!objectIds.add(view.id())) {
@@ -154,9 +164,10 @@ final class DropStatements {
                 if (!cascade) {
                     throw new LivemirrorException(
                             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                            "cannot drop the relation because view " + view.name() + " depends on it; use CASCADE");
+                            "cannot drop the relation because " + view.formatDescription()
+                                    + " depends on it; use CASCADE");
                 }
-                notices.accept("drop cascades to view " + view.name());
+                notices.accept("drop cascades to " + view.formatDescription());
             }
         }
     }

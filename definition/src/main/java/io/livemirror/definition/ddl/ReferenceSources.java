@@ -46,6 +46,8 @@ public final class ReferenceSources {
             }
             for (ViewDefinition view : after.views().values()) {
                 if (view.referencedRelationIds().contains(tableId)
+                        && after.getAccess().getRowSecurity(tableId).policies().stream()
+                                .noneMatch(policy -> policy.viewId() == view.id())
                         && view == before.views().get(view.id())
                         && (currentNames.size() != previousNames.size()
                                 || mayReadSourceColumn(before, view, tableId))) {

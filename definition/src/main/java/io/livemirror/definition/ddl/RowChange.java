@@ -40,6 +40,11 @@ public record RowChange(
         if (!privileges.stream().allMatch(privilege -> rights.hasPrivilege(schema.id(), privilege))) {
             throw Privileges.createDenial("table " + schema.name());
         }
+        if (rights.findPolicies(schema.id()) != null
+                && !Set.of(Grant.Privilege.TRUNCATE).containsAll(privileges)) {
+            throw LivemirrorException.createUnsupported(
+                    "a write to \"%s\" by a role that is subject to its row security".formatted(schema.name()));
+        }
     }
 
     /** Returns the version of {@code table} in {@code catalog}, and fails unless it has the same structure. */

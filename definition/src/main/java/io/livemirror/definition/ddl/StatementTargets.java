@@ -116,6 +116,14 @@ public final class StatementTargets {
                         .tailMap(before.nextId())
                         .values()
                         .forEach(view -> view.referencedRelationIds().forEach(this::addRelation));
+            case DefinitionStatement.PolicyStatement policy -> {
+                addRelation(policy.table(), List.of());
+                policy.roleNames().forEach(this::addRole);
+                after.views()
+                        .tailMap(before.nextId())
+                        .values()
+                        .forEach(view -> view.referencedRelationIds().forEach(this::addRelation));
+            }
             case CreateIndex create -> addRelation(create.table(), create.columnNames());
             case RenameView rename -> addRelation(rename.name(), List.of());
             case SetComment comment ->
@@ -169,7 +177,11 @@ public final class StatementTargets {
                     case DropNotNull drop -> List.of(drop.columnName());
                     case SetDefault set -> List.of(set.columnName());
                     case SetShardKey set -> set.columnNames();
-                    case AddColumn _, RenameTable _, SetReferenceSource _, SetSourceMigration _ -> List.of();
+                    case AddColumn _,
+                            RenameTable _,
+                            SetReferenceSource _,
+                            SetSourceMigration _,
+                            DefinitionStatement.SetRowSecurity _ -> List.of();
                 });
         if (action instanceof SetReferenceSource set && set.sourceName() != null) {
             addSource(set.sourceName());

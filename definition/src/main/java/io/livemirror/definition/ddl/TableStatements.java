@@ -19,6 +19,7 @@ import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
+import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
 import io.livemirror.sql.ast.DefinitionStatement.AlterColumnType;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
@@ -143,6 +144,8 @@ final class TableStatements {
             }
             // It applies to the names that all actions of the statement leave.
             case SetSourceMigration _ -> requireLevel3(editor.getCatalog(), "SET SOURCE");
+            case DefinitionStatement.SetRowSecurity set ->
+                PolicyStatements.setRowSecurity(editor, table.build().schema().id(), set);
             case SetShardKey set -> table.setShardKey(set.columnNames());
             case SetReferenceSource set -> {
                 if (set.sourceName() != null) {

@@ -2,6 +2,7 @@ package io.livemirror.definition.ddl;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.cluster.catalog.RowSecurity;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
@@ -161,8 +162,11 @@ final class ViewStatements {
             if (cause != null) {
                 throw new LivemirrorException(
                         SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                        "view \"%s\" depends on the previous definition (%s); drop the view first"
-                                .formatted(view.name(), cause));
+                        view.schemaName().equals(RowSecurity.SCHEMA_NAME)
+                                ? "%s depends on the previous definition (%s)"
+                                        .formatted(view.formatDescription(), cause)
+                                : "view \"%s\" depends on the previous definition (%s); drop the view first"
+                                        .formatted(view.name(), cause));
             }
         }
     }

@@ -15,6 +15,7 @@ import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
 import io.livemirror.sql.ast.DefinitionStatement.AlterColumnType;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
@@ -214,7 +215,8 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
                         || to.getCategory() == 'N'
                         || Set.of(TypeKind.TEXT, TypeKind.VARCHAR).containsAll(List.of(from, to));
             }
-            case DropColumn _, RenameColumn _, DropNotNull _, RenameTable _ -> true;
+            case DropColumn _, RenameColumn _, DropNotNull _, RenameTable _, DefinitionStatement.SetRowSecurity _ ->
+                true;
             default -> false;
         };
     }

@@ -48,6 +48,9 @@ public final class CatalogLookup implements RelationLookup {
     /** The view whose text this lookup resolves, or null for a statement's text. */
     private final @Nullable ViewDefinition expandedView;
 
+    /** Is null while a definition is checked, which reads no row. */
+    private @Nullable PolicySelector policySelector;
+
     @FunctionalInterface
     private interface NameResolver {
         @Nullable
@@ -79,6 +82,13 @@ public final class CatalogLookup implements RelationLookup {
         this.catalog = catalog;
         this.resolver = resolver;
         this.statistics = statistics;
+    }
+
+    /** Returns a lookup whose tables have their row policies. */
+    public CatalogLookup withPolicies(@Nullable PolicySelector selector) {
+        CatalogLookup lookup = new CatalogLookup(catalog, resolver, statistics, plannedView, expandedView);
+        lookup.policySelector = selector;
+        return lookup;
     }
 
     /** Returns a lookup in which a reference table that a query names has the rows of all sources. */
@@ -169,7 +179,10 @@ public final class CatalogLookup implements RelationLookup {
 
     @Override
     public @Nullable Relation findRelation(@Nullable String schemaName, String name) {
-        return resolver.findRelation(schemaName, name);
+        Relation relation = resolver.findRelation(schemaName, name);
+        return policySelector != null && relation instanceof Relation.MirroredTable table
+                ? policySelector.addPolicies(table)
+                : relation;
     }
 
     /** A name without a schema may be in any schema, so that it means the same in a view as in the session that created it. */
@@ -193,19 +206,20 @@ public final class CatalogLookup implements RelationLookup {
 
     @Override
     public RelationLookup getViewLookup(Relation.View view) {
-        ViewDefinition definition = plannedView != null
-                ? plannedView
-                : Objects.requireNonNull(catalog.findView(view.schemaName(), view.name()));
+        ViewDefinition known = policySelector == null ? plannedView : policySelector.findPolicyView(view);
+        ViewDefinition definition =
+                known != null ? known : Objects.requireNonNull(catalog.findView(view.schemaName(), view.name()));
         ViewBinding binding = definition.binding();
         return new CatalogLookup(
-                catalog,
-                binding == null
-                        ? createNameResolver(catalog, definition)
-                        : (schemaName, name) ->
-                                ViewBindings.findRelation(catalog, definition, binding, schemaName, name),
-                statistics,
-                null,
-                definition);
+                        catalog,
+                        binding == null
+                                ? createNameResolver(catalog, definition)
+                                : (schemaName, name) ->
+                                        ViewBindings.findRelation(catalog, definition, binding, schemaName, name),
+                        statistics,
+                        null,
+                        definition)
+                .withPolicies(policySelector == null ? null : policySelector.enterView(definition));
     }
 
     @Override

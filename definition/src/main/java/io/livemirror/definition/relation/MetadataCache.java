@@ -3,6 +3,7 @@ package io.livemirror.definition.relation;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.HiddenColumns;
 import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.cluster.catalog.RowSecurity;
 import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.ViewDefinition;
 import io.livemirror.cluster.catalog.Workspaces;
@@ -67,7 +68,8 @@ public final class MetadataCache {
                 .values()
                 .forEach(table -> relations.add(describeTable(catalog, table.getSchema(), access)));
         catalog.views().values().stream()
-                .filter(view -> !view.schemaName().equals(WritableTable.QUERY_SCHEMA_NAME))
+                .filter(view -> !view.schemaName().equals(WritableTable.QUERY_SCHEMA_NAME)
+                        && !view.schemaName().equals(RowSecurity.SCHEMA_NAME))
                 .forEach(view -> relations.add(describeView(catalog, view, access)));
         return new DatabaseMetadata(
                 Catalog.DEFAULT_NAME,
@@ -90,6 +92,7 @@ public final class MetadataCache {
                 .mapToObj(index -> index + 1)
                 .toList();
         WritableTable writable = catalog.getWorkspaces().tables().get(table.id());
+        RowSecurity security = catalog.getAccess().getRowSecurity(table.id());
         ViewDefinition query = writable == null ? null : catalog.views().get(writable.viewId());
         List<RelationMetadata.Index> indexes = catalog.listIndexes(table.id()).stream()
                 .map(index -> new RelationMetadata.Index(
@@ -113,7 +116,30 @@ public final class MetadataCache {
                 new RelationMetadata.Details(
                         query != null,
                         collectComments(catalog, table.id(), id -> table.findColumnIndex(id) + 1),
-                        indexes));
+                        indexes,
+                        security.isEnabled(),
+                        security.isForced(),
+                        security.policies().stream()
+                                .map(policy -> describePolicy(catalog, policy))
+                                .toList()));
+    }
+
+    private static RelationMetadata.Policy describePolicy(Catalog catalog, RowSecurity.Policy policy) {
+        return new RelationMetadata.Policy(
+                getOid(policy.viewId()),
+                policy.name(),
+                policy.isPermissive(),
+                policy.isForAllCommands(),
+                policy.roleIds().stream()
+                        .map(id -> id == RoleDefinition.PUBLIC_ID ? 0 : getOid(id))
+                        .toList(),
+                policy.roleIds().stream()
+                        .map(id -> catalog.roles()
+                                .getOrDefault(id, RoleDefinition.EMPTY_PUBLIC)
+                                .name())
+                        .sorted()
+                        .toList(),
+                policy.conditionText());
     }
 
     private static List<Long> listReferencedOids(ViewDefinition view) {
@@ -157,7 +183,8 @@ public final class MetadataCache {
                 view.queryText(),
                 listReferencedOids(view),
                 access.describeRelation(view.id()),
-                new RelationMetadata.Details(false, collectComments(catalog, view.id(), id -> id), List.of()));
+                new RelationMetadata.Details(
+                        false, collectComments(catalog, view.id(), id -> id), List.of(), false, false, List.of()));
     }
 
     private static DatabaseMetadata.Role describeRole(Catalog catalog, RoleDefinition role) {

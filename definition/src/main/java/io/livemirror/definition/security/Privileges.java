@@ -6,6 +6,7 @@ import io.livemirror.cluster.catalog.Grant;
 import io.livemirror.cluster.catalog.Namespace;
 import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.catalog.RoleRights;
+import io.livemirror.cluster.catalog.RowSecurity;
 import io.livemirror.cluster.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -94,6 +95,7 @@ public final class Privileges {
     public static boolean canReadWholeTable(RoleDefinition reader, Catalog catalog, TableSchema table) {
         RoleRights rights = new RoleRights(catalog, reader);
         return rights.hasPrivilege(table.id(), Grant.Privilege.SELECT)
+                && rights.findPolicies(table.id()) == null
                 && rights.hasNamespacePrivilege(table.schemaName(), Namespace.Privilege.USAGE);
     }
 
@@ -124,16 +126,38 @@ public final class Privileges {
             rights = new RoleRights(catalog, catalog.roles().getOrDefault(ownerId, RoleDefinition.EMPTY_PUBLIC));
         } else {
             rights = new RoleRights(catalog, reader);
-            requireNamespacePrivilege(rights, read.relation().schemaName(), Namespace.Privilege.USAGE);
+            if (!read.isInPolicy()) {
+                requireNamespacePrivilege(rights, read.relation().schemaName(), Namespace.Privilege.USAGE);
+            }
         }
         switch (read.relation()) {
-            case Relation.MirroredTable table -> requireColumns(rights, table.schema(), read, columnExists);
+            case Relation.MirroredTable table -> {
+                requireColumns(rights, table.schema(), read, columnExists);
+                requirePlannedPolicies(rights, table);
+            }
             case Relation.View view -> {
                 if (!rights.hasPrivilege(requirement.relationId, Grant.Privilege.SELECT)) {
                     throw createDenial("view " + view.name());
                 }
             }
             case Relation.VirtualTable _ -> {}
+        }
+    }
+
+    private static void requirePlannedPolicies(RoleRights rights, Relation.MirroredTable table) {
+        List<RowSecurity.Policy> current = rights.findPolicies(table.schema().id());
+        List<Relation.Policy> planned = table.policies();
+        if (current != null
+                && (planned == null
+                        || !current.stream()
+                                .map(RowSecurity.Policy::viewId)
+                                .sorted()
+                                .toList()
+                                .equals(planned.stream()
+                                        .map(Relation.Policy::viewId)
+                                        .sorted()
+                                        .toList()))) {
+            throw createDenial("table " + table.name() + ", whose row policies have changed since the query began");
         }
     }
 

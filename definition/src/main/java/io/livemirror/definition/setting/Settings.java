@@ -39,6 +39,11 @@ public final class Settings {
             SettingType.OPTIONAL_TIMESTAMP,
             "",
             "Reads the snapshot that an open transaction pins at this timestamp.");
+    public static final Setting<Boolean> ROW_SECURITY = define(
+            "row_security",
+            SettingType.BOOLEAN,
+            "on",
+            "If off, a query fails instead of being filtered by a row policy.");
     public static final Setting<String> SNAPSHOT_NAME =
             define("snapshot_name", SettingType.STRING, "", "The named snapshot to read; the newest state if empty.");
     public static final Setting<List<String>> SNAPSHOT_SOURCES =
@@ -129,7 +134,7 @@ public final class Settings {
         defineIgnored("lock_timeout", SettingType.DURATION, "0");
         defineIgnored("work_mem", SettingType.BYTE_COUNT, "4MB");
         defineIgnored("jit", SettingType.BOOLEAN, "off");
-        defineIgnored("row_security", SettingType.BOOLEAN, "on");
+
         defineIgnored("synchronous_commit", SettingType.STRING, "on");
         defineIgnored("check_function_bodies", SettingType.BOOLEAN, "on");
         defineIgnored("escape_string_warning", SettingType.BOOLEAN, "on");

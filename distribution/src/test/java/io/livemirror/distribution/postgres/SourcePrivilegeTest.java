@@ -4,6 +4,9 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.distribution.fixture.Sql;
+import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,5 +69,39 @@ class SourcePrivilegeTest extends MirrorTestBase {
         assertThat(cluster.queryRows("TABLE saved")).containsExactly("5");
         assertThat(cluster.queryRows("SELECT object_name FROM system.grants WHERE role_name = 'analysts'"))
                 .containsExactlyInAnyOrder("item", "later", "saved");
+    }
+
+    @Test
+    void rowPoliciesFollowMigrations() throws Exception {
+        shard.execute("ALTER TABLE item ADD hub int DEFAULT 1; INSERT INTO item VALUES (1, NULL, 2)");
+        cluster.execute(shard.formatCreateSource());
+        waitUntilEqual(shard, "TABLE item");
+        cluster.execute("""
+                CREATE ROLE clerk; GRANT SELECT ON item TO clerk; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk;
+                ALTER TABLE item ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON item USING (hub = 1)""");
+        for (String migration : List.of(
+                "CREATE TABLE copy (LIKE item INCLUDING ALL); INSERT INTO copy TABLE item; INSERT INTO copy VALUES (2, NULL, 2); ALTER TABLE item RENAME TO old; ALTER TABLE copy RENAME TO item",
+                "ALTER TABLE item RENAME TO renamed",
+                "CREATE TABLE item (LIKE renamed INCLUDING ALL); INSERT INTO item TABLE renamed; INSERT INTO item VALUES (3, NULL, 2)",
+                "ALTER TABLE item RENAME hub TO zone",
+                "ALTER TABLE item ADD hub int DEFAULT 1",
+                "ALTER TABLE item ALTER id TYPE text; INSERT INTO item VALUES ('x', NULL, 2)")) {
+            shard.execute(migration);
+            String name = migration.endsWith("renamed") ? "renamed" : "item";
+            waitUntilEqual(shard, "TABLE " + name);
+            assertThat(queryAsClerk("SELECT id FROM " + name)).as(migration).containsExactly("0");
+        }
+        assertThat(queryAsClerk("SELECT id FROM renamed")).containsExactly("0");
+        assertThatThrownBy(() -> queryAsClerk("SELECT id FROM old")).hasMessageContaining("permission denied");
+        shard.execute("ALTER TABLE item DROP zone");
+        waitUntilEqual(shard, "TABLE item");
+        assertThatThrownBy(() -> queryAsClerk("SELECT id FROM item")).hasMessageContaining("in policy");
+    }
+
+    private List<String> queryAsClerk(String sql) throws Exception {
+        try (Connection connection = cluster.connect(1)) {
+            Sql.execute(connection, "SET ROLE clerk");
+            return Sql.queryRows(connection, sql);
+        }
     }
 }

@@ -210,4 +210,26 @@ public sealed interface DefinitionStatement extends Statement {
     /** {@code timestamp} is null for the newest state. */
     record CreateSnapshot(
             String name, boolean ifNotExists, @Nullable ExpressionNode timestamp) implements DefinitionStatement {}
+
+    /** ENABLE, DISABLE, FORCE or NO FORCE ROW LEVEL SECURITY. */
+    record SetRowSecurity(boolean changesForce, boolean value) implements TableAction {}
+
+    /** CREATE, ALTER or DROP POLICY. A null or empty clause is absent. */
+    record PolicyStatement(
+            Verb verb,
+            String name,
+            QualifiedName table,
+            boolean ifExists,
+            @Nullable String newName,
+            boolean isPermissive,
+            boolean isForAllCommands,
+            List<String> roleNames,
+            @Nullable String conditionText)
+            implements DefinitionStatement {
+        public enum Verb {
+            CREATE,
+            ALTER,
+            DROP
+        }
+    }
 }

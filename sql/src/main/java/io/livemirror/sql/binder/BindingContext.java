@@ -17,9 +17,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** The state that all binders of one statement share. */
@@ -36,6 +38,9 @@ final class BindingContext {
     final List<RelationRead> reads = new ArrayList<>();
     /** The views being expanded, outermost first. */
     final Deque<ViewExpansion> openViews = new ArrayDeque<>();
+
+    /** Those of {@link #openViews} that are the conditions of policies. */
+    final Set<ViewExpansion> openPolicies = new HashSet<>();
 
     final List<ViewExpansion.DroppedColumn> droppedColumns = new ArrayList<>();
     /** The primary key of each scanned table, by the id of each of its columns. */

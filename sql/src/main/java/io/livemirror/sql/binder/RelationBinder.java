@@ -58,7 +58,13 @@ final class RelationBinder {
         context.reads.add(new RelationRead(
                 relation,
                 Collections.unmodifiableSet(readColumnNames),
-                context.openViews.isEmpty() ? null : context.openViews.getLast().getView()));
+                context.openViews.reversed().stream()
+                        .filter(open -> !context.openPolicies.contains(open))
+                        .findFirst()
+                        .map(ViewExpansion::getView)
+                        .orElse(null),
+                context.openPolicies.contains(context.openViews.peekLast())));
+        List<Relation.Policy> policies = relation instanceof Relation.MirroredTable secured ? secured.policies() : null;
         ViewExpansion enclosingView = context.openViews.peekLast();
         ViewBinding.Reference reference = enclosingView == null || relation instanceof Relation.VirtualTable
                 ? null
@@ -78,6 +84,10 @@ final class RelationBinder {
             case Relation.VirtualTable virtualTable -> bindVirtualTable(virtualTable);
             case Relation.View view -> bindView(view, name.position());
         };
+        if (policies != null) {
+            query = query.withPlan(addBarrier(
+                    new PolicyBinder(context).filterRows((Relation.MirroredTable) relation, query, policies)));
+        }
         List<NamedColumn> columns = query.columns().stream()
                 .map(column -> new NamedColumn(
                         column.name(),

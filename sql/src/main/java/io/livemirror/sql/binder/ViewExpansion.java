@@ -19,6 +19,7 @@ import io.livemirror.execution.expression.Literals;
 import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Query;
+import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.BindReference;
 import io.livemirror.sql.logical.OperatorRewriter;
 import io.livemirror.sql.parser.Identifiers;
@@ -183,12 +184,18 @@ public final class ViewExpansion {
             throw createOutdatedError(
                     "column \"" + resizedColumnName + "\" has an integer type that changes a result of the view");
         }
+        return query.withPlan(restorePlan(query.plan(), previousCount));
+    }
+
+    /** Applies {@link #restoreMeaning} to {@code plan}, and to the outermost initial queries after the first {@code previousCount}. */
+    LogicalNode restorePlan(LogicalNode plan, int previousCount) {
+        List<BindingContext.InitialQuery> outermostQueries = context.getOutermostQueries();
         outermostQueries
                 .subList(previousCount, outermostQueries.size())
                 .replaceAll(initial -> new BindingContext.InitialQuery(
                         (BindReference) OperatorRewriter.mapExpressions(initial.operator(), this::restoreMeaning),
                         initial.plan().rewriteExpressions(this::restoreMeaning)));
-        return query.withPlan(query.plan().rewriteExpressions(this::restoreMeaning));
+        return plan.rewriteExpressions(this::restoreMeaning);
     }
 
     private BoundQuery bindText() {
@@ -227,7 +234,7 @@ public final class ViewExpansion {
     }
 
     /** Resolves the regclass, date and time constants as of the view's creation, and fails for an operand whose type has changed. */
-    private Expression restoreMeaning(Expression expression) {
+    Expression restoreMeaning(Expression expression) {
         ViewBinding binding = Objects.requireNonNull(view.binding());
         return Expressions.rewriteBottomUp(expression, node -> {
             String problem = node instanceof Expression.ColumnReference ? retypedColumns.get(node) : null;
@@ -270,7 +277,7 @@ public final class ViewExpansion {
     }
 
     /** Returns the current label of the enum constant {@code text}. */
-    private String restoreLabel(DataType constantType, String text) {
+    String restoreLabel(DataType constantType, String text) {
         if (view.binding() == null || !(constantType.details() instanceof EnumType type)) {
             return text;
         }

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,9 @@ final class DefinitionParser {
     Statement parseStatement() {
         if (tokens.accept("comment", "on")) {
             return parseComment();
+        } else if (tokens.peekToken().isAnyOf(Set.of("create", "alter", "drop"))
+                && tokens.peekToken(1).is("policy")) {
+            return new PolicyParser(tokens, expressions, privileges).parsePolicy();
         } else if (tokens.accept("create")) {
             return parseCreate();
         } else if (tokens.accept("alter")) {

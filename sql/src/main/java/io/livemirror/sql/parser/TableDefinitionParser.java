@@ -2,6 +2,7 @@ package io.livemirror.sql.parser;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
 import io.livemirror.sql.ast.DefinitionStatement.AlterColumnType;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
@@ -176,6 +177,12 @@ final class TableDefinitionParser {
     }
 
     private TableAction parseAction() {
+        for (String verb : List.of("enable", "disable", "force", "no force")) {
+            if (tokens.accept((verb + " row level security").split(" ", -1))) {
+                return new DefinitionStatement.SetRowSecurity(
+                        verb.endsWith("force"), verb.equals("enable") || verb.equals("force"));
+            }
+        }
         if (tokens.accept("set", "shard", "key")) {
             return new SetShardKey(readColumnNames());
         } else if (tokens.accept("drop", "shard", "key")) {

@@ -46,6 +46,8 @@ public final class PgCatalog {
             case "pg_matviews" -> relations.listMaterializedViews();
             case "pg_description" -> relations.listComments();
             case "pg_default_acl" -> server.listDefaultPrivileges();
+            case "pg_policy" -> new PolicyRows(session.getMetadata()).listPolicies();
+            case "pg_policies" -> new PolicyRows(session.getMetadata()).listDefinitions();
             case "pg_am" -> RelationRows.listAccessMethods();
             case "pg_type" -> TypeRows.listTypes(session.getMetadata());
             case "pg_enum" -> TypeRows.listEnumLabels(session.getMetadata());

@@ -61,9 +61,25 @@ public record RelationMetadata(
      *
      * @param comments by attribute number, and that of the relation at 0
      */
-    public record Details(boolean isMaterialized, Map<Integer, String> comments, List<Index> indexes) {
-        public static final Details NONE = new Details(false, Map.of(), List.of());
+    public record Details(
+            boolean isMaterialized,
+            Map<Integer, String> comments,
+            List<Index> indexes,
+            boolean hasRowSecurity,
+            boolean forcesRowSecurity,
+            List<Policy> policies) {
+        public static final Details NONE = new Details(false, Map.of(), List.of(), false, false, List.of());
     }
+
+    /** A row policy. PUBLIC has the OID 0. */
+    public record Policy(
+            long oid,
+            String name,
+            boolean isPermissive,
+            boolean isForAllCommands,
+            List<Long> roleOids,
+            List<String> roleNames,
+            String conditionText) {}
 
     /** An index other than the primary key. */
     public record Index(String name, boolean isUnique, List<String> columnNames) {}

@@ -46,6 +46,8 @@ final class RelationRows {
                             relation.isView() ? "v" : relation.details().isMaterialized() ? "m" : "r")
                     .setValue("relam", relation.isView() ? 0 : HEAP_METHOD_OID)
                     .setValue("relacl", metadata.formatAccessList(relation.access(), null))
+                    .setValue("relrowsecurity", relation.details().hasRowSecurity())
+                    .setValue("relforcerowsecurity", relation.details().forcesRowSecurity())
                     .setValue("relhasindex", !relation.listIndexes().isEmpty())
                     .setValue("relreplident", relation.hasKey() ? "d" : "n"));
         }
@@ -190,7 +192,8 @@ final class RelationRows {
                         .setValue(
                                 "tableowner", metadata.getOwner(table.access()).name())
                         .setValue("hasindexes", !table.listIndexes().isEmpty())
-                        .setValues(false, "hasrules", "hastriggers", "rowsecurity"));
+                        .setValue("rowsecurity", table.details().hasRowSecurity())
+                        .setValues(false, "hasrules", "hastriggers"));
     }
 
     List<VirtualRow> listViews() {

@@ -14,19 +14,32 @@ public sealed interface Relation {
 
     record Column(String name, DataType type) {}
 
+    /** A row policy, whose condition is the WHERE clause of {@code view}. */
+    record Policy(String name, boolean isPermissive, int viewId, View view) {}
+
     /**
      * A mirrored table, or a writable one, which has no sources and is scanned on the gateway.
      *
      * @param shardKeyColumnIds empty unless the table declares a shard key; rows with equal shard keys, in any tables,
      *     are usually in the same source, which may guide a plan but must not decide its answer
      * @param referenceSourceName the only source whose rows are read, or null to read all
+     * @param policies those that filter the rows for the reader, or null if it is exempt
      */
     record MirroredTable(
             TableSchema schema,
             List<Integer> shardKeyColumnIds,
             @Nullable String referenceSourceName,
-            boolean isWritable)
+            boolean isWritable,
+            @Nullable List<Policy> policies)
             implements Relation {
+        public MirroredTable(
+                TableSchema schema,
+                List<Integer> shardKeyColumnIds,
+                @Nullable String referenceSourceName,
+                boolean isWritable) {
+            this(schema, shardKeyColumnIds, referenceSourceName, isWritable, null);
+        }
+
         public MirroredTable(
                 TableSchema schema, List<Integer> shardKeyColumnIds, @Nullable String referenceSourceName) {
             this(schema, shardKeyColumnIds, referenceSourceName, false);

@@ -43,6 +43,8 @@ final class GrantRevoker {
         for (RoleDefinition role : editor.getCatalog().roles().values()) {
             List<Grant> formerGrants = Objects.requireNonNull(base.roles().get(role.id())).grants().stream()
                     .filter(grant -> grant.objectId() == fromId && grant.privilege() == Grant.Privilege.SELECT)
+                    .filter(_ -> fromId == toId
+                            || !base.getAccess().getRowSecurity(fromId).isEnabled())
                     .toList();
             if (formerGrants.stream().noneMatch(grant -> grant.columnIds().isEmpty())) {
                 Set<String> readableNames = formerGrants.stream()

@@ -11,6 +11,7 @@ import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.schema.ColumnSchema;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -136,7 +137,11 @@ final class NameSuccession {
             editor.putTable(
                     Objects.requireNonNull(current.tables().get(tableId)).withReferenceSource(sourceName));
         }
-        Set<Integer> viewIds = new ViewRetargeter(editor, oldId, tableId, mirrored).retargetViews(name.viewIds());
+        // The old table keeps its policies, and the new one gets copies.
+        Set<Integer> movedViewIds = new HashSet<>(name.viewIds());
+        current.getAccess().getRowSecurity(oldId).policies().forEach(policy -> movedViewIds.remove(policy.viewId()));
+        movedViewIds.addAll(editor.copyRowSecurity(oldId, tableId));
+        Set<Integer> viewIds = new ViewRetargeter(editor, oldId, tableId, mirrored).retargetViews(movedViewIds);
         if (released != null) {
             GrantRevoker.restrictViews(editor, tableId, viewIds);
         }

@@ -51,6 +51,7 @@ final class TableReplacement {
                 editor.putSource(source.withOrigin(origin));
             }
         }
+        editor.updateAccess(access -> access.withRowSecurity(newId, access.getRowSecurity(oldId)));
         removeTable(editor, oldId);
     }
 

@@ -1,0 +1,43 @@
+package io.livemirror.session;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.setting.SessionSettings;
+import io.livemirror.definition.setting.Settings;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationRead;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Refuses the settings under which a row policy would not have its meaning. */
+final class PolicyRules {
+    private PolicyRules() {}
+
+    static void checkSettings(List<RelationRead> reads, SessionSettings settings) {
+        Set<Relation> policyViews = new HashSet<>();
+        for (RelationRead read : reads) {
+            boolean isForPolicy =
+                    read.isInPolicy() || (!policyViews.isEmpty() && policyViews.contains(read.enclosingView()));
+            if (!(read.relation() instanceof Relation.MirroredTable table)) {
+                if (isForPolicy) {
+                    policyViews.add(read.relation());
+                }
+            } else if (table.policies() != null && !settings.getValue(Settings.ROW_SECURITY)) {
+                throw new LivemirrorException(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "query would be affected by row-level security policy for table \"%s\""
+                                .formatted(table.name()));
+            } else if (isForPolicy
+                    && !table.isWritable()
+                    && table.referenceSourceName() == null
+                    && !(settings.getValue(Settings.SNAPSHOT_SOURCES).isEmpty()
+                            && settings.getValue(Settings.EXCLUDED_SOURCES).isEmpty())) {
+                // A reader could otherwise hide the rows that a NOT EXISTS looks for.
+                throw LivemirrorException.createUnsupported(
+                        "snapshot_sources, excluded_sources or Trino with a policy that reads the sharded table \"%s\""
+                                .formatted(table.name()));
+            }
+        }
+    }
+}
