@@ -88,5 +88,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Workload generator and oracle](decisions/workload-generator.md)
 - [Writable tables are file lists in the catalog](decisions/writable-tables.md)
 - [The query history is a bounded log on each node](decisions/query-history.md)
+- [A named snapshot is a held checkpoint of each source](decisions/named-snapshots.md)
+- [A row policy is a hidden view, bound below a barrier](decisions/row-policies.md)
 - [Full-size runs during the work on 0.5.0](decisions/runs-of-0.5.0.md)
 - [One runtime for all connectors](decisions/connector-runtime.md)

@@ -1,0 +1,27 @@
+# A named snapshot is a held checkpoint of each source
+
+Settlement needs the state of all shards at midnight, for months. A lease ends with its gateway's process, and a pin keeps memory.
+
+| Option | Assessment |
+| --- | --- |
+| Copy the rows to writable tables | It doubles the data at each midnight, and the pin must last as long as the copy. |
+| The session takes a lease, and chooses checkpoints as a backup does | `AT` would depend on one process being alive at midnight. A backup also stops the horizon of all sources, and chooses its own timestamp. |
+| **Every node leases each pending snapshot of the catalog** | No coordinator and no new message: each step is a put-if-absent, and a source's leader holds its checkpoint. This is the only one that was built. |
+
+A fragment carries the negated id of the snapshot where it has a lease's, so the wire format is unchanged. Any node can open the checkpoint, which keeps a dropped source readable.
+
+## Traps
+
+- An idle source writes no checkpoint, so no manifest has the timestamp. Its newest checkpoint is used, if the log shows only heartbeats since.
+- The catalog at completion can be 10 s late, and so follow the first statements of a nightly job. The definitions are stored when the watermarks reach the timestamp.
+- A snapshot's views under the current grants would show a reader what `CREATE OR REPLACE VIEW` has hidden since. Only superusers can read those.
+- A backup's catalog can list a snapshot whose checkpoints are after the backup's cut. A restore marks it as failed.
+- `retained_bytes` should be what only the snapshot keeps, but listings have no object sizes. It is the whole size.
+
+`tools/repro/storage/named_snapshot_history.py` compares snapshots with a model after kills of one and all nodes, a pause and a silent source around the timestamp.
+
+## Subscriptions
+
+`SUBSCRIBE` repeats its query on the session's thread and compares the results. Incremental operators would cover few queries, and the aggregate cache already makes those cost what has changed.
+Three things in the session assumed that statements end: `now()` was the transaction's, a reply of 100,000 rows lowered the thread's priority for good, and replaced table files were kept until the commit.
+`FETCH n` waits for all n rows, because drivers take fewer for the end of the result.
