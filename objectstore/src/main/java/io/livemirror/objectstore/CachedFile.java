@@ -149,6 +149,9 @@ final class CachedFile implements ReadableFile {
     public synchronized void retainFrom(long position) {
         retainedStart = position;
         object.putHandle(this, position);
+        if (position == 0) {
+            fetcher.scheduleUrgentFill(object);
+        }
     }
 
     @Override

@@ -22,12 +22,18 @@ final class ObjectFetcher implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ObjectFetcher.class);
     private static final int MAX_PARALLEL_RANGE_COUNT = 4;
+    private static final int URGENT_FILL_THREAD_COUNT = 4;
 
     private final S3Bucket bucket;
     private final ObjectCache cache;
     /** One object at a time, so that filling the cache leaves the network and the disk to readers and to the log. */
     private final ExecutorService backgroundFills = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("cache-fill").daemon().factory());
+
+    /** The objects that replay needs do not wait for the columns. */
+    private final ExecutorService urgentFills = Executors.newFixedThreadPool(
+            URGENT_FILL_THREAD_COUNT,
+            Thread.ofPlatform().name("index-fill-", 1).daemon().factory());
 
     ObjectFetcher(S3Bucket bucket, ObjectCache cache) {
         this.bucket = bucket;
@@ -68,9 +74,17 @@ final class ObjectFetcher implements AutoCloseable {
     }
 
     void scheduleFill(CachedObject object) {
-        backgroundFills.execute(() -> {
+        submitFill(backgroundFills, IoClass.SCAN, object);
+    }
+
+    void scheduleUrgentFill(CachedObject object) {
+        submitFill(urgentFills, IoClass.MAINTENANCE, object);
+    }
+
+    private void submitFill(ExecutorService executor, IoClass ioClass, CachedObject object) {
+        executor.execute(() -> {
             try {
-                IoClass.SCAN.runAction(() -> fillObject(object));
+                ioClass.runAction(() -> fillObject(object));
             } catch (IOException e) {
                 LOGGER.debug("{} will be fetched on demand: {}", object.key, e.toString());
             }
@@ -164,5 +178,6 @@ final class ObjectFetcher implements AutoCloseable {
     @Override
     public void close() {
         backgroundFills.shutdownNow();
+        urgentFills.shutdownNow();
     }
 }

@@ -50,6 +50,8 @@ class ModelBasedTest {
     private boolean isHorizonStalled;
     private int prefetchDistance;
     private boolean truncatesOften;
+    private boolean reachesFeatureLevel3;
+    private int keyHashBits = 5;
 
     private record HeldPin(SnapshotPin pin, List<TableSchema> schemas) {}
 
@@ -89,6 +91,17 @@ class ModelBasedTest {
         matchesOracleAtEveryReadableSnapshot(seed);
     }
 
+    /** Runs of both formats are merged, with and without inline keys. With wider hashes, prefetch settles most keys. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void matchesOracleWithInlineKeys(long seed) {
+        reachesFeatureLevel3 = true;
+        keyHashBits = seed % 2 == 0 ? 5 : 10;
+        prefetchDistance = seed % 3 == 0 ? 0 : 40;
+        truncatesOften = seed % 5 == 4;
+        matchesOracleAtEveryReadableSnapshot(seed);
+    }
+
     private StorageConfiguration createConfiguration(int index) {
         long memoryLimitBytes = random.nextBoolean() ? 64 << 20 : 20_000 + random.nextInt(150_000);
         return new StorageConfiguration(
@@ -99,12 +112,15 @@ class ModelBasedTest {
                 24,
                 40 << random.nextInt(4),
                 Duration.ofMillis(random.nextInt(2) * 10L),
-                5);
+                keyHashBits);
     }
 
     private void runStep(TestReplica replica) {
         if (truncatesOften && random.nextInt(200) == 0) {
             replica.getStore().enableFeatureLevel2();
+        }
+        if (reachesFeatureLevel3 && random.nextInt(200) == 0) {
+            replica.getStore().enableFeatureLevel3();
         }
         int choice = random.nextInt(1000);
         if (choice < 150) {

@@ -231,6 +231,13 @@ public final class BufferPool {
         return allocateBytes(Region.TRANSIENT, byteCount);
     }
 
+    /** Returns whether an index page whose {@code previousScore} is from {@link #recordAccess} should become resident. */
+    public boolean admitsPage(int previousScore) {
+        updateTime();
+        return !isFull(segmentBytes)
+                || (previousScore != AccessScores.UNKNOWN && isAdmitted(previousScore, NativeMemory.IO_PAGE_BYTES));
+    }
+
     private boolean isAdmitted(int score, long byteCount) {
         if (score <= admissionScore
                 && (admissionTick != currentTick

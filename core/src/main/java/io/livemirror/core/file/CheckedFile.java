@@ -157,7 +157,7 @@ public record CheckedFile(ReadableFile file, String name, Consumer<UnreadableFil
                 .formatted(description, position, byteCount, checksum));
     }
 
-    LivemirrorException createCorruptionError(String reason) {
+    public LivemirrorException createCorruptionError(String reason) {
         return reportDamage(new UnreadableFileException(
                 SqlState.DATA_CORRUPTED, name, "%s is corrupt: %s".formatted(name, reason)));
     }

@@ -9,15 +9,17 @@ import io.livemirror.core.io.ReadBatch;
 import io.livemirror.core.memory.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.function.LongPredicate;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A range of a file that has one checksum, and is read a few bytes at a time through pages in the pool. Opening it
- * verifies the whole range and computes a checksum for each page, against which every later load is verified. Thread-safe.
+ * A range of a file that is read a few bytes at a time through pages in the pool. Every load of a page is verified
+ * against its own checksum. Thread-safe.
  */
 public final class PagedRange extends BufferTable {
     public static final int PAGE_BYTES = NativeMemory.IO_PAGE_BYTES;
-    public static final long NO_SLOT = 0;
+    public static final long NO_ORIGIN = Long.MIN_VALUE;
 
     private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PAGE_BYTES);
     private static final int PRELOAD_BYTES = 64 << 10;
@@ -30,8 +32,26 @@ public final class PagedRange extends BufferTable {
     private final BufferPool pool;
     private final long position;
     private final long byteSize;
-    private final int[] pageChecksums;
+    private final Supplier<int[]> checksumReader;
+    private volatile int @Nullable [] pageChecksums;
 
+    /** Opens the first {@code byteSize} bytes of a file, which the checksums of their pages follow. It reads nothing yet. */
+    public PagedRange(CheckedFile file, BufferPool pool, long byteSize, int checksumOfChecksums) {
+        super(countPages(byteSize));
+        this.file = file;
+        this.pool = pool;
+        this.byteSize = byteSize;
+        position = 0;
+        checksumReader = () -> {
+            int[] checksums = new int[countPages(byteSize)];
+            file.readRange(byteSize, computeChecksumBytes(byteSize), checksumOfChecksums, "the list of page checksums")
+                    .asIntBuffer()
+                    .get(checksums);
+            return checksums;
+        };
+    }
+
+    /** Opens a range that has one {@code checksum}. It verifies all of it, and computes the checksums of the pages. */
     public PagedRange(
             CheckedFile file, BufferPool pool, long position, long byteSize, int checksum, String description) {
         super(countPages(byteSize));
@@ -45,7 +65,12 @@ public final class PagedRange extends BufferTable {
                 checksums[getPageIndex(offset + start)] = Checksums.computeChecksum(slicePage(chunk, start));
             }
         });
-        pageChecksums = checksums;
+        checksumReader = () -> checksums;
+    }
+
+    /** Returns the size of the checksums of the pages of {@code byteSize} bytes. */
+    public static int computeChecksumBytes(long byteSize) {
+        return Math.multiplyExact(countPages(byteSize), Integer.BYTES);
     }
 
     private static int countPages(long byteSize) {
@@ -79,14 +104,17 @@ public final class PagedRange extends BufferTable {
         return readPinnedLong(offset);
     }
 
+    /** Reads at the address {@code origin + offset}, or like {@link #readLong(long)} for {@link #NO_ORIGIN}. */
+    public long readLong(long origin, long offset) {
+        return origin == NO_ORIGIN ? readLong(offset) : NativeMemory.getLong(origin + offset);
+    }
+
     /**
-     * Reads through {@code slot}, unless it is {@link #NO_SLOT}. The caller checks {@link #containsRange} before all its reads,
-     * and {@link #isReadValid} after them.
+     * Returns the argument of {@link #readLong(long, long)} for the page at {@code offset}. The caller checks {@link
+     * #containsRange} before all its reads, and {@link #isReadValid} after them.
      */
-    public long readLong(long slot, long offset) {
-        return slot == NO_SLOT
-                ? readLong(offset)
-                : NativeMemory.getLong(BufferTable.getAddress(slot) + (offset & (PAGE_BYTES - 1)));
+    public static long getOrigin(long slot, long offset) {
+        return BufferTable.getAddress(slot) - (offset & -PAGE_BYTES);
     }
 
     private long readPinnedLong(long offset) {
@@ -124,6 +152,20 @@ public final class PagedRange extends BufferTable {
         return readSlot(getPageIndex(offset));
     }
 
+    /** Like {@link #referencePage}, but records no use of an absent page. */
+    public long findPage(long offset) {
+        long slot = readSlot(getPageIndex(offset));
+        if (BufferTable.getAddress(slot) != 0) {
+            pool.recordAccess(this, getPageIndex(offset), BufferPool.Access.INDEX_PAGE);
+        }
+        return slot;
+    }
+
+    /** Records a use of the absent page at {@code offset}, and returns whether it should enter the pool. */
+    public boolean referenceAbsentPage(long offset) {
+        return pool.admitsPage(pool.recordAccess(this, getPageIndex(offset), BufferPool.Access.INDEX_PAGE));
+    }
+
     /**
      * Returns an address whose load brings {@code offset} into the processor's cache. The address is always readable, but
      * its value is meaningless unless {@link #isReadValid} holds afterwards.
@@ -149,31 +191,34 @@ public final class PagedRange extends BufferTable {
     }
 
     /**
-     * Loads the page at {@code offset}, unless it is in the pool, and returns whether that waits for {@code batch}. If so,
-     * {@code reader} first receives a slot for {@link #readLong(long, long)}, and returns whether the pool can omit the page.
+     * Adds a read of whole pages to {@code batch}, which passes them to {@code consumer} if they are valid. It instead starts their
+     * download if they are not on the local disk, and does nothing if they are in the page cache.
      */
-    public boolean requestPage(long offset, ReadBatch batch, LongPredicate reader) {
-        if (BufferTable.getAddress(referencePage(offset)) != 0) {
-            return false;
-        }
-        long start = offset & -PAGE_BYTES;
-        LocalRange range =
-                file.file().findUncachedRange(position + start, position + Math.min(byteSize, start + PAGE_BYTES));
+    public void requestPages(long start, long end, ReadBatch batch, Consumer<MemorySegment> consumer) {
+        LocalRange range = file.file().findUncachedRange(position + start, position + end);
         if (range == null) {
-            readPinnedLong(start);
-            return false;
+            file.file().startReadAhead(position + start, position + end);
+            return;
         }
-        batch.addRead(range, page -> {
-            if (hasValidPages(start, page)
-                    && !reader.test(createSlot(page.address()))
-                    && BufferTable.getAddress(readSlot(getPageIndex(start))) == 0) {
-                try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.INDEX, page.byteSize())) {
-                    allocation.publishBuffer(
-                            this, getPageIndex(start), allocation.getMemory().copyFrom(page));
-                }
+        batch.addRead(range, pages -> {
+            if (hasValidPages(start, pages)) {
+                consumer.accept(pages);
             }
         });
-        return true;
+    }
+
+    /** Copies verified {@code pages}, which start at {@code offset}, into the pool. */
+    public void publishPages(long offset, MemorySegment pages) {
+        for (long start = 0; start < pages.byteSize(); start += PAGE_BYTES) {
+            MemorySegment page = slicePage(pages, start);
+            int pageIndex = getPageIndex(offset + start);
+            if (BufferTable.getAddress(readSlot(pageIndex)) == 0) {
+                try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.INDEX, page.byteSize())) {
+                    allocation.publishBuffer(
+                            this, pageIndex, allocation.getMemory().copyFrom(page));
+                }
+            }
+        }
     }
 
     /** Reads whole pages from {@code offset} to native memory, without using the pool. */
@@ -190,8 +235,13 @@ public final class PagedRange extends BufferTable {
     }
 
     private boolean hasValidPages(long offset, MemorySegment content) {
+        int[] checksums = pageChecksums;
+        if (checksums == null) {
+            checksums = checksumReader.get();
+            pageChecksums = checksums;
+        }
         for (long start = 0; start < content.byteSize(); start += PAGE_BYTES) {
-            if (Checksums.computeChecksum(slicePage(content, start)) != pageChecksums[getPageIndex(offset + start)]) {
+            if (Checksums.computeChecksum(slicePage(content, start)) != checksums[getPageIndex(offset + start)]) {
                 return false;
             }
         }

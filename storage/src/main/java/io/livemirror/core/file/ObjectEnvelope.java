@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The trailer of announcements and of all objects but data files and the catalog: CRC-32C of the payload, version, magic. */
 public final class ObjectEnvelope {
@@ -27,10 +28,14 @@ public final class ObjectEnvelope {
     /** The version of a manifest that names its committed predecessors, which needs feature level 3. */
     public static final int PREDECESSORS_VERSION = 4;
 
+    /** The version of an index run with checksums of its pages, which needs feature level 3. */
+    public static final int PAGED_RUN_VERSION = 4;
+
+    public static final int TRAILER_BYTES = 3 * Integer.BYTES;
+
     private static final int MAGIC = 0x4F534D4C;
     private static final int VERSION = PREDECESSORS_VERSION;
     private static final int OLDEST_VERSION = 1;
-    private static final int TRAILER_BYTES = 3 * Integer.BYTES;
 
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
@@ -63,6 +68,12 @@ public final class ObjectEnvelope {
     public static PagedRange openPayload(CheckedFile file, BufferPool pool) {
         return new PagedRange(
                 file, pool, 0, file.file().getByteSize() - TRAILER_BYTES, readChecksum(file), "its content");
+    }
+
+    /** Returns the unverified last {@code byteCount} bytes of the payload, or null unless the object has {@code version}. */
+    public static @Nullable ByteBuffer findFooter(CheckedFile file, int version, int byteCount) {
+        ByteBuffer tail = file.readTrailer(byteCount + TRAILER_BYTES, MAGIC);
+        return tail.getInt(byteCount + Integer.BYTES) == version ? tail.limit(byteCount) : null;
     }
 
     private static int readChecksum(CheckedFile file) {

@@ -37,12 +37,15 @@ final class CheckpointRestorer {
     private final SourceTables tables;
     private final CheckpointState state;
     private final Manifest manifest;
+    /** Whether the source's previous store has found a damaged index run. Otherwise each page is verified when it is read. */
+    private final boolean verifiesRuns;
 
     CheckpointRestorer(SourceContext context, SourceTables tables, CheckpointState state) {
         this.state = state;
         this.context = context;
         this.tables = tables;
         manifest = state.getManifest();
+        verifiesRuns = context.objects().hasDamagedRun();
     }
 
     /** Without its index, the store can be read but not replayed into. */
@@ -213,7 +216,9 @@ final class CheckpointRestorer {
     /** A corrupt run is left out, and then rebuilt from the keys in the data files. */
     private Optional<IndexRun> openRun(RangeObject object) throws IOException {
         try {
-            return Optional.of(openRequired(object, _ -> IndexRun.openObject(context.objects(), object)));
+            IndexRun run = openRequired(object, _ -> IndexRun.openObject(context.objects(), object, verifiesRuns));
+            context.objects().getDamageByName().remove(object.name());
+            return Optional.of(run);
         } catch (UnreadableFileException e) {
             LoggerFactory.getLogger(CheckpointRestorer.class).warn("Rebuilding an index run: {}", e.getMessage());
             return Optional.empty();

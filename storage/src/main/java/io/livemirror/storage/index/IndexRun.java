@@ -19,12 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The immutable (key code, row id) entries of one row id range, sorted by code. An entry whose row has since been
  * deleted is skipped by its reader, so runs have no tombstones. A large run is several files, its <em>segments</em>, each
  * with a range of codes.
- *
- * <p>A file's payload is the {@link RunPartition}s; then the minimum code, maximum code and entry count of each; then the
- * first row id, the end row id and the partition count; all as 64-bit integers.
  */
 public final class IndexRun implements AutoCloseable {
-    private static final int LONGS_PER_RECORD = 3;
     private static final int LONGS_PER_SUMMARY = 4;
 
     private final List<RunFile> files;
@@ -40,38 +36,28 @@ public final class IndexRun implements AutoCloseable {
     private final RunPartition[] partitions;
     private final long minCode;
     private final long maxCode;
-    /** For each partition, its maximum code, minimum code, filter offset and filter words: half a cache line. */
+    /** For each partition, its maximum code, minimum code, filter offset, and filter blocks above their words: half a cache line. */
     private final long[] summaries;
 
     private long firstVersionNumber;
 
-    private record RunFile(CheckedFile content, PagedRange payload) {}
-
-    /** Verifies and opens the run in {@code file}, which it then owns. {@code object} is null for a local run. */
-    IndexRun(CheckedFile file, BufferPool pool, @Nullable RangeObject object) {
+    /** Opens the run in {@code content}, which it then owns. {@code object} is null for a local run. */
+    IndexRun(CheckedFile content, BufferPool pool, @Nullable RangeObject object) {
         objects = object == null ? List.of() : List.of(object);
-        file.file().retainFrom(0);
-        PagedRange payload = ObjectEnvelope.openPayload(file, pool);
-        files = List.of(new RunFile(file, payload));
-        payload.preloadPages();
-        long[] footer = readRecords(payload, 1);
-        firstRowId = footer[0];
-        endRowId = footer[1];
-        partitions = new RunPartition[(int) footer[2]];
+        RunFile file = RunFile.openFile(content, pool);
+        files = List.of(file);
+        firstRowId = file.firstRowId();
+        endRowId = file.endRowId();
+        partitions = file.partitions().toArray(RunPartition[]::new);
         summaries = new long[partitions.length * LONGS_PER_SUMMARY];
         payloads = new PagedRange[partitions.length];
-        Arrays.fill(payloads, payload);
-        long[] records = readRecords(payload, partitions.length + 1);
-        long position = 0;
+        Arrays.fill(payloads, file.pages());
         long totalCount = 0;
         for (int index = 0; index < partitions.length; index++) {
-            int offset = index * LONGS_PER_RECORD;
-            RunPartition partition = new RunPartition(
-                    records[offset], records[offset + 1], (int) records[offset + 2], firstRowId, endRowId, position);
-            partitions[index] = partition;
-            long[] summary = {partition.maxCode, partition.minCode, position, partition.filterWordCount};
+            RunPartition partition = partitions[index];
+            long filterSize = (long) partition.filterBlockCount << Integer.SIZE | file.filter().blockWordCount;
+            long[] summary = {partition.maxCode, partition.minCode, partition.filterOffset, filterSize};
             System.arraycopy(summary, 0, summaries, index * LONGS_PER_SUMMARY, LONGS_PER_SUMMARY);
-            position = partition.getEndOffset();
             totalCount += partition.entryCount;
         }
         entryCount = totalCount;
@@ -103,9 +89,17 @@ public final class IndexRun implements AutoCloseable {
         }
     }
 
-    public static IndexRun openObject(SourceObjects objects, RangeObject object) throws IOException {
-        return objects.openObject(
-                object.name(), ObjectStore.Caching.IMMEDIATE, (file, pool) -> new IndexRun(file, pool, object));
+    /** Unless it {@code verifiesContent}, a page is downloaded in the background and verified when it is read. */
+    public static IndexRun openObject(SourceObjects objects, RangeObject object, boolean verifiesContent)
+            throws IOException {
+        ObjectStore.Caching caching = verifiesContent ? ObjectStore.Caching.IMMEDIATE : ObjectStore.Caching.BACKGROUND;
+        return objects.openObject(object.name(), caching, (file, pool) -> {
+            IndexRun run = new IndexRun(file, pool, object);
+            if (verifiesContent && !run.files.getFirst().isLegacy()) {
+                ObjectEnvelope.verifyPayload(file);
+            }
+            return run;
+        });
     }
 
     /** Keeps what has been written to {@code output} on the local disk. {@code name} identifies it in errors. */
@@ -113,11 +107,9 @@ public final class IndexRun implements AutoCloseable {
         return objects.openLocally(output, name, (file, pool) -> new IndexRun(file, pool, null));
     }
 
-    private static long[] readRecords(PagedRange payload, int recordCount) {
-        long[] values = new long[recordCount * LONGS_PER_RECORD];
-        Arrays.setAll(
-                values, index -> payload.readLong(payload.getByteSize() - (long) (values.length - index) * Long.BYTES));
-        return values;
+    /** Loads the run while the pool has room, so that replay does not have to. */
+    public void preloadPages() {
+        files.forEach(file -> file.pages().preloadPages());
     }
 
     PagedRange getPayload(int partitionIndex) {
@@ -186,17 +178,17 @@ public final class IndexRun implements AutoCloseable {
             long codeOffset = partition.getCodeOffset(code);
             int bounds = (int) payload.readLong(partition.getDirectoryOffset(partition.getBucket(code)));
             int end = bounds >>> Short.SIZE;
-            for (int entry = partition.findFirstEntry(payload, PagedRange.NO_SLOT, bounds & 0xFFFF, end, codeOffset);
-                    entry < end && partition.readCodeOffset(payload, PagedRange.NO_SLOT, entry) == codeOffset;
+            for (int entry = partition.findFirstEntry(payload, PagedRange.NO_ORIGIN, bounds & 0xFFFF, end, codeOffset);
+                    entry < end && partition.readCodeOffset(payload, PagedRange.NO_ORIGIN, entry) == codeOffset;
                     entry++, count++) {
-                consumer.accept(partition.readRowId(payload, PagedRange.NO_SLOT, entry));
+                consumer.accept(partition.readRowId(payload, PagedRange.NO_ORIGIN, entry));
             }
         }
         return count;
     }
 
     /** Returns -1 if {@code left < right} and 0 otherwise, without a branch to mispredict. */
-    private static int computeLessMask(long left, long right) {
+    static int computeLessMask(long left, long right) {
         long difference = left - right;
         return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >> 63);
     }
@@ -206,10 +198,15 @@ public final class IndexRun implements AutoCloseable {
         return partitionIndex < partitions.length && summaries[partitionIndex * LONGS_PER_SUMMARY + 1] <= code;
     }
 
-    long getFilterWordOffset(int partitionIndex, long hash) {
+    CodeFilter getFilter(int partitionIndex) {
+        return (int) summaries[partitionIndex * LONGS_PER_SUMMARY + 3] == 1 ? CodeFilter.WORD : CodeFilter.LINE;
+    }
+
+    long getFilterBlockOffset(int partitionIndex, long hash) {
         int offset = partitionIndex * LONGS_PER_SUMMARY;
-        return summaries[offset + 2]
-                + (long) CodeHashes.getFilterWordIndex(hash, (int) summaries[offset + 3]) * Long.BYTES;
+        long filterSize = summaries[offset + 3];
+        long blockIndex = CodeFilter.getBlockIndex(hash, (int) (filterSize >>> Integer.SIZE));
+        return summaries[offset + 2] + blockIndex * (int) filterSize * Long.BYTES;
     }
 
     /** Returns the uploaded objects, oldest first, or none if the run is a local file. */
@@ -225,6 +222,11 @@ public final class IndexRun implements AutoCloseable {
         return endRowId;
     }
 
+    /** Returns whether the run stores hashed keys, although some of its entries can lack them. */
+    public boolean hasInlineKeys() {
+        return partitions.length > 0 && partitions[0].keyBytes > 0;
+    }
+
     long getMinCode() {
         return minCode;
     }
@@ -235,7 +237,7 @@ public final class IndexRun implements AutoCloseable {
 
     public long getByteSize() {
         return files.stream()
-                .mapToLong(file -> file.content.file().getByteSize())
+                .mapToLong(file -> file.content().file().getByteSize())
                 .sum();
     }
 
@@ -250,9 +252,6 @@ public final class IndexRun implements AutoCloseable {
 
     @Override
     public void close() {
-        for (RunFile file : files) {
-            file.payload.releasePages();
-            file.content.close();
-        }
+        files.forEach(RunFile::closeFile);
     }
 }

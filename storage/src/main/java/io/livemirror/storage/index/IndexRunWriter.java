@@ -1,170 +1,230 @@
 package io.livemirror.storage.index;
 
-import io.livemirror.core.file.SequentialReader;
-import io.livemirror.storage.memory.PairArray;
+import io.livemirror.core.Checksums;
+import io.livemirror.core.file.PagedRange;
+import io.livemirror.core.memory.ByteArrays;
+import io.livemirror.core.memory.Layouts;
 import io.livemirror.storage.object.ObjectOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.agrona.collections.IntArrayList;
 
-/** Streams an {@link IndexRun}, holding one partition in memory. */
+/** Streams a {@link RunFile}, holding the entries of one partition in memory, and the filters and directories of all. */
 public final class IndexRunWriter {
+    /** For a partition without inline keys. Its table is small, or mostly inserts codes that are beyond its runs' bounds. */
+    private static final int DEFAULT_FILTER_BITS = 11;
+
+    private static final int CHUNK_ENTRY_COUNT = 1024;
+
     private final ObjectOutput output;
     private final long firstRowId;
     private final long endRowId;
-    private final PairArray pending = new PairArray(1024);
-    private final LongStream.Builder partitionRecords = LongStream.builder();
-    private int partitionCount;
+    private final int formatVersion;
+    private final int keyedFilterBits;
+    private final RunEntries pending;
+    private final List<RunPartition> partitions = new ArrayList<>();
+    /** For each partition, its filter and its directory. */
+    private final List<byte[]> filters = new ArrayList<>();
 
-    public IndexRunWriter(ObjectOutput output, long firstRowId, long endRowId) {
-        this.output = output;
-        this.firstRowId = firstRowId;
-        this.endRowId = endRowId;
-    }
-
-    /** Sorts and writes (code, row id) pairs, which must be the only entries of the run. */
-    public void writeEntries(PairArray entries) throws IOException {
-        entries.sortByKey();
-        for (int index = 0; index < entries.getSize(); index++) {
-            addEntry(entries.getKey(index), entries.getValue(index));
-        }
-    }
+    private final IntArrayList pageChecksums = new IntArrayList();
+    private final CRC32C pageChecksum = new CRC32C();
 
     /**
-     * Writes the merged entries of {@code runs} from {@code minCode}, which must be the only entries of the file. It
-     * stops between two codes once it has read {@code maxEntryCount} entries.
-     *
-     * @param runs ordered by row id; where their ranges overlap, the entries of the earlier one are used
-     * @param filter selects the row ids to keep
-     * @return the last code that the file covers, which is {@link Long#MAX_VALUE} if no entry remains
+     * @param maxEntryCount bounds the entries of the run, in all its files
+     * @param tableRowCount the live rows of the table
      */
-    public long mergeRuns(List<IndexRun> runs, long minCode, int maxEntryCount, LongPredicate filter)
-            throws IOException {
-        RunCursor[] cursors = new RunCursor[runs.size()];
-        int cursorCount = 0;
-        long minRowId = firstRowId;
-        for (IndexRun run : runs) {
-            RunCursor cursor = new RunCursor(run, minRowId);
-            if (cursor.seekCode(minCode)) {
-                cursors[cursorCount++] = cursor;
-            }
-            minRowId = Math.max(minRowId, run.getEndRowId());
-        }
-        long lastCode = minCode;
-        for (long readCount = 0; cursorCount > 0; readCount++) {
-            int lowest = 0;
-            for (int index = 1; index < cursorCount; index++) {
-                lowest = cursors[index].code < cursors[lowest].code ? index : lowest;
-            }
-            RunCursor cursor = cursors[lowest];
-            if (readCount >= maxEntryCount && cursor.code != lastCode) {
-                return lastCode;
-            }
-            lastCode = cursor.code;
-            if (cursor.rowId >= cursor.minRowId && cursor.rowId < endRowId && filter.test(cursor.rowId)) {
-                addEntry(cursor.code, cursor.rowId);
-            }
-            if (!cursor.advanceEntry()) {
-                cursors[lowest] = cursors[--cursorCount];
-            }
-        }
-        return Long.MAX_VALUE;
+    public IndexRunWriter(
+            ObjectOutput output,
+            int formatVersion,
+            long firstRowId,
+            long endRowId,
+            long maxEntryCount,
+            long tableRowCount) {
+        this.output = output;
+        this.formatVersion = formatVersion;
+        this.firstRowId = firstRowId;
+        this.endRowId = endRowId;
+        pending = new RunEntries((int) Math.min(maxEntryCount, RunPartition.MAX_ENTRY_COUNT));
+        // Each run's filter causes as many reads, but nearly all of the memory is that of the largest runs.
+        keyedFilterBits = 5 * maxEntryCount > tableRowCount ? 10 : 20 * maxEntryCount > tableRowCount ? 13 : 16;
     }
 
-    private void addEntry(long code, long rowId) throws IOException {
-        pending.addPair(code, rowId);
+    private boolean isLegacy() {
+        return formatVersion < RunFile.VERSION;
+    }
+
+    long getFirstRowId() {
+        return firstRowId;
+    }
+
+    long getEndRowId() {
+        return endRowId;
+    }
+
+    /** Sorts and writes {@code entries}, which must be the only ones of the run. */
+    public void writeEntries(RunEntries entries) throws IOException {
+        entries.sortByCode();
+        for (int index = 0; index < entries.getSize(); index++) {
+            addEntry(entries, index);
+        }
+    }
+
+    /** The codes must not descend. */
+    void addEntry(RunEntries source, int index) throws IOException {
+        pending.copyEntry(source, index);
         if (pending.getSize() == RunPartition.MAX_ENTRY_COUNT) {
             writePartition();
         }
     }
 
-    public void finishRun(int formatVersion) throws IOException {
+    public void finishRun() throws IOException {
         if (pending.getSize() > 0) {
             writePartition();
         }
-        addRecord(firstRowId, endRowId, partitionCount);
-        for (long value : partitionRecords.build().toArray()) {
-            output.writeInteger(value, Long.BYTES);
+        if (isLegacy()) {
+            for (RunPartition partition : partitions) {
+                writeLongs(partition.minCode, partition.maxCode, partition.entryCount);
+            }
+            writeLongs(firstRowId, endRowId, partitions.size());
+        } else {
+            writePadding();
+            for (byte[] filter : filters) {
+                writePagedBytes(filter, filter.length);
+                writePadding();
+            }
+            writeMetadata();
         }
         output.writeTrailer(formatVersion);
     }
 
+    private void writeLongs(long... values) throws IOException {
+        for (long value : values) {
+            output.writeInteger(value, Long.BYTES);
+        }
+    }
+
+    private void writePadding() throws IOException {
+        int byteCount = (int) (RunFile.padOffset(output.getPosition()) - output.getPosition());
+        writePagedBytes(new byte[byteCount], byteCount);
+    }
+
+    private void writePagedBytes(byte[] bytes, int byteCount) throws IOException {
+        for (int start = 0; start < byteCount; ) {
+            int freeBytes = PagedRange.PAGE_BYTES - (int) ((output.getPosition() + start) % PagedRange.PAGE_BYTES);
+            int length = Math.min(byteCount - start, freeBytes);
+            pageChecksum.update(bytes, start, length);
+            if (length == freeBytes) {
+                endPage();
+            }
+            start += length;
+        }
+        output.write(bytes, 0, byteCount);
+    }
+
+    private void endPage() {
+        pageChecksums.addInt((int) pageChecksum.getValue());
+        pageChecksum.reset();
+    }
+
+    private void writeMetadata() throws IOException {
+        long pagedBytes = output.getPosition();
+        if (pagedBytes % PagedRange.PAGE_BYTES != 0) {
+            endPage();
+        }
+        byte[] checksums = new byte[PagedRange.computeChecksumBytes(pagedBytes)];
+        ByteBuffer.wrap(checksums).order(Layouts.ORDER).asIntBuffer().put(pageChecksums.toIntArray());
+        output.write(checksums);
+        byte[] metadata = new byte[partitions.size() * RunFile.RECORD_BYTES + RunFile.SUMMARY_BYTES];
+        ByteBuffer buffer = ByteBuffer.wrap(metadata).order(Layouts.ORDER);
+        partitions.forEach(partition -> RunFile.writeRecord(partition, buffer));
+        buffer.putLong(firstRowId).putLong(endRowId).putLong(pagedBytes).putInt(Checksums.computeChecksum(checksums));
+        output.write(metadata);
+        output.writeInteger(metadata.length, Integer.BYTES);
+        output.writeInteger(Checksums.computeChecksum(metadata), Integer.BYTES);
+    }
+
     private void writePartition() throws IOException {
-        int entryCount = pending.getSize();
-        RunPartition partition = new RunPartition(
-                pending.getKey(0), pending.getKey(entryCount - 1), entryCount, firstRowId, endRowId, 0);
-        long[] filter = new long[partition.filterWordCount];
-        int[] bucketSizes = new int[partition.getBucketCount()];
-        for (int index = 0; index < entryCount; index++) {
-            long hash = CodeHashes.computeHash(pending.getKey(index));
-            filter[CodeHashes.getFilterWordIndex(hash, filter.length)] |= CodeHashes.getFilterMask(hash);
-            bucketSizes[partition.getBucket(pending.getKey(index))]++;
+        RunPartition partition = describePartition();
+        byte[] filter = encodeFilterAndDirectory(partition, isLegacy() ? CodeFilter.WORD : CodeFilter.LINE);
+        if (isLegacy()) {
+            output.write(filter);
+        } else {
+            filters.add(filter);
         }
-        for (long word : filter) {
-            output.writeInteger(word, Long.BYTES);
+        byte[] chunk = new byte[Math.min(partition.entryCount, CHUNK_ENTRY_COUNT) * partition.entryBytes + Long.BYTES];
+        for (int start = 0; start < partition.entryCount; start += CHUNK_ENTRY_COUNT) {
+            int count = Math.min(CHUNK_ENTRY_COUNT, partition.entryCount - start);
+            encodeEntries(partition, start, count, chunk);
+            writePagedBytes(chunk, count * partition.entryBytes);
         }
-        int bucketStart = 0;
-        for (int bucketSize : bucketSizes) {
-            output.writeInteger(bucketStart, Short.BYTES);
-            bucketStart += bucketSize;
-        }
-        output.writeInteger(entryCount, Short.BYTES);
-        for (int index = 0; index < entryCount; index++) {
-            output.writeInteger(partition.getCodeOffset(pending.getKey(index)), partition.codeBytes);
-            output.writeInteger(pending.getValue(index) - firstRowId, partition.rowIdBytes);
-        }
-        addRecord(partition.minCode, partition.maxCode, entryCount);
-        partitionCount++;
+        partitions.add(partition);
         pending.clear();
     }
 
-    private void addRecord(long first, long second, long third) {
-        partitionRecords.add(first).add(second).add(third);
+    private RunPartition describePartition() {
+        int entryCount = pending.getSize();
+        long minCode = pending.getCode(0);
+        long maxCode = pending.getCode(entryCount - 1);
+        if (isLegacy()) {
+            return RunPartition.createLegacy(minCode, maxCode, entryCount, firstRowId, endRowId);
+        }
+        long minRowId = Long.MAX_VALUE;
+        long maxRowId = 0;
+        for (int index = 0; index < entryCount; index++) {
+            minRowId = Math.min(minRowId, pending.getRowId(index));
+            maxRowId = Math.max(maxRowId, pending.getRowId(index));
+        }
+        int keyBytes = pending.computeKeyBytes();
+        int filterBits = entryCount * (keyBytes > 0 ? keyedFilterBits : DEFAULT_FILTER_BITS);
+        return new RunPartition(
+                minCode,
+                maxCode,
+                entryCount,
+                minRowId,
+                Math.max(1, RunPartition.countBits(maxRowId - minRowId)),
+                keyBytes,
+                Math.ceilDiv(filterBits, CodeFilter.LINE.getBlockBytes() * Byte.SIZE));
     }
 
-    /** Iterates over the entries of one run. */
-    private static final class RunCursor {
-        private final IndexRun run;
-        private final long minRowId;
-        private final PairArray entries = new PairArray(1024);
-        private int nextPartitionIndex;
-        private int nextEntryIndex;
-        private long code;
-        private long rowId;
-
-        RunCursor(IndexRun run, long minRowId) {
-            this.run = run;
-            this.minRowId = minRowId;
+    private byte[] encodeFilterAndDirectory(RunPartition partition, CodeFilter filter) {
+        long[] words = new long[partition.filterBlockCount * filter.blockWordCount];
+        char[] bucketStarts = new char[partition.getBucketCount() + 1];
+        for (int index = 0; index < partition.entryCount; index++) {
+            filter.addHash(words, partition.filterBlockCount, CodeHashes.computeHash(pending.getCode(index)));
+            bucketStarts[partition.getBucket(pending.getCode(index)) + 1]++;
         }
-
-        /** Moves to the first entry whose code is at least {@code minCode}, and returns whether there is one. */
-        boolean seekCode(long minCode) {
-            int[] partitionIndexes = new int[1];
-            run.findPartitionIndexes(new long[] {minCode}, new int[1], 1, partitionIndexes);
-            nextPartitionIndex = partitionIndexes[0];
-            while (advanceEntry()) {
-                if (code >= minCode) {
-                    return true;
-                }
-            }
-            return false;
+        for (int bucket = 1; bucket < bucketStarts.length; bucket++) {
+            bucketStarts[bucket] += bucketStarts[bucket - 1];
         }
+        byte[] bytes = new byte[words.length * Long.BYTES + partition.getDirectoryBytes()];
+        ByteBuffer buffer = ByteBuffer.wrap(bytes).order(Layouts.ORDER);
+        buffer.asLongBuffer().put(words);
+        buffer.position(words.length * Long.BYTES).asCharBuffer().put(bucketStarts);
+        return bytes;
+    }
 
-        boolean advanceEntry() {
-            if (nextEntryIndex == entries.getSize()) {
-                if (nextPartitionIndex == run.getPartitions().length) {
-                    return false;
-                }
-                entries.clear();
-                try (SequentialReader reader = new SequentialReader(run.getPayload(nextPartitionIndex))) {
-                    run.getPartitions()[nextPartitionIndex++].decodeEntries(reader, entries);
-                }
-                nextEntryIndex = 0;
+    /** Each field is stored as 8 bytes, whose excess the next field overwrites. */
+    private void encodeEntries(RunPartition partition, int start, int count, byte[] target) {
+        int sharedBitCount = partition.codeBits % Byte.SIZE;
+        for (int index = start, offset = 0; index < start + count; index++) {
+            long codeOffset = partition.getCodeOffset(pending.getCode(index));
+            long rowIdOffset = pending.getRowId(index) - partition.minRowId;
+            ByteArrays.putLong(target, offset, codeOffset);
+            int rowIdStart = offset + partition.codeBits / Byte.SIZE;
+            ByteArrays.putLong(
+                    target,
+                    rowIdStart,
+                    rowIdOffset << sharedBitCount | (target[rowIdStart] & ((1 << sharedBitCount) - 1)));
+            offset += partition.entryBytes;
+            for (int wordIndex = 0; wordIndex < partition.getKeyWordCount(); wordIndex++) {
+                ByteArrays.putLong(
+                        target,
+                        offset - partition.keyBytes + wordIndex * Long.BYTES,
+                        pending.getKeyWord(index, wordIndex));
             }
-            code = entries.getKey(nextEntryIndex);
-            rowId = entries.getValue(nextEntryIndex++);
-            return true;
         }
     }
 }

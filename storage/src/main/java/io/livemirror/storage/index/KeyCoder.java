@@ -15,7 +15,6 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
-import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.rowgroup.ValueGatherer;
@@ -105,7 +104,10 @@ public final class KeyCoder {
     }
 
     /** Returns the version of the envelope of a run with this coder's codes. */
-    public int getRunFormatVersion() {
+    public int getRunFormatVersion(boolean hasFeatureLevel3) {
+        if (hasFeatureLevel3) {
+            return RunFile.VERSION;
+        }
         return format == 0 ? ObjectEnvelope.BASE_VERSION : ObjectEnvelope.VALUE_KEYS_VERSION;
     }
 
@@ -200,8 +202,18 @@ public final class KeyCoder {
         return HASHED_TAG << PACKED_BITS | (long) format << FORMAT_SHIFT | (hash & hashMask);
     }
 
-    /** Adds the code and the row id of each selected row to {@code target}. */
-    public void collectEntries(RowSelection selection, PairArray target) {
+    /** Stores the inline form of a row of the normalized {@code keys}, which is absent if its {@code code} is exact. */
+    public void encodeKey(long code, ColumnVector[] keys, int rowIndex, InlineKey target) {
+        if (isExact(code)) {
+            target.clearKey();
+        } else {
+            target.encodeKey(columns, keys, rowIndex);
+        }
+    }
+
+    /** Adds the code and the row id of each selected row to {@code target}, and its inline key if {@code storesKeys}. */
+    public void collectEntries(RowSelection selection, boolean storesKeys, RunEntries target) {
+        InlineKey key = new InlineKey();
         long[] rowIds = selection.getRowIds();
         long[] codes = new long[GATHER_ROW_COUNT];
         ColumnVector[] keyColumns = new ColumnVector[columns.size()];
@@ -217,9 +229,16 @@ public final class KeyCoder {
                 stored.get(index).gather(selection.rowIndexes(), from, from + count, buffer);
                 keyColumns[index] = buffer.toVector();
             }
-            computeCodes(normalizeKeys(keyColumns, count), 0, count, codes, 0);
+            ColumnVector[] keys = normalizeKeys(keyColumns, count);
+            computeCodes(keys, 0, count, codes, 0);
             for (int index = 0; index < count; index++) {
-                target.addPair(codes[index], rowIds[from + index]);
+                target.addEntry(codes[index], rowIds[from + index]);
+                if (storesKeys) {
+                    encodeKey(codes[index], keys, index, key);
+                    for (int wordIndex = key.getWordCount() - 1; wordIndex >= 0; wordIndex--) {
+                        target.setLastKeyWord(wordIndex, key.getWord(wordIndex));
+                    }
+                }
             }
         }
     }

@@ -1,56 +1,92 @@
 package io.livemirror.storage.index;
 
 import io.livemirror.core.file.PagedRange;
-import io.livemirror.core.file.SequentialReader;
-import io.livemirror.storage.memory.PairArray;
-import java.util.Arrays;
 
 /**
  * Up to {@link #MAX_ENTRY_COUNT} consecutive entries of an index run.
  *
  * <pre>
- * filter     12 bits per entry, in 64-bit words
+ * filter     a {@link CodeFilter}
  * directory  for each bucket, and one more: the 16-bit index of its first entry
- * entries    the code's offset within its bucket, then the row id's offset within the run, each in the fewest bytes
+ * entries    the bits of the code's offset within its bucket and of the row id's offset, in whole bytes; the {@link InlineKey}
  * </pre>
  *
  * A bucket is a fixed range of codes that holds 8 to 16 entries on average, so finding a code costs one cache miss in
- * each of the three parts.
+ * each of the three parts, and one disk read if only the entries are not in memory.
  */
 final class RunPartition {
     static final int MAX_ENTRY_COUNT = 1 << 15;
 
-    private static final int FILTER_BITS_PER_ENTRY = 12;
+    /** A row id's offset can start inside a byte, and is read with one load. */
+    static final int MAX_ROW_ID_BITS = Long.SIZE - Byte.SIZE;
+
+    private static final int LEGACY_FILTER_BITS_PER_ENTRY = 12;
     private static final int ENTRIES_PER_BUCKET_SHIFT = 3;
 
     final long minCode;
     final long maxCode;
+    final long minRowId;
     final int entryCount;
-    final int filterWordCount;
+    final int filterBlockCount;
     final int bucketShift;
-    final int codeBytes;
-    final int rowIdBytes;
-    private final long firstRowId;
+    final int codeBits;
+    final int rowIdBits;
+    final int keyBytes;
+    final int entryBytes;
 
-    private final long directoryOffset;
-    private final long entriesOffset;
+    // The offsets in the file, which RunFile sets.
+    long filterOffset;
+    long directoryOffset;
+    long entriesOffset;
 
-    RunPartition(long minCode, long maxCode, int entryCount, long firstRowId, long endRowId, long offset) {
+    private RunPartition(
+            long minCode,
+            long maxCode,
+            int entryCount,
+            long minRowId,
+            int rowIdBits,
+            int keyBytes,
+            int filterBlockCount,
+            int alignmentBits) {
         this.minCode = minCode;
         this.maxCode = maxCode;
         this.entryCount = entryCount;
-        this.firstRowId = firstRowId;
-        filterWordCount = Math.ceilDiv(entryCount * FILTER_BITS_PER_ENTRY, Long.SIZE);
+        this.minRowId = minRowId;
+        this.rowIdBits = Math.ceilDiv(rowIdBits, alignmentBits) * alignmentBits;
+        this.keyBytes = keyBytes;
+        this.filterBlockCount = filterBlockCount;
         int bucketBits = Math.max(1, countBits(entryCount - 1) - ENTRIES_PER_BUCKET_SHIFT);
         bucketShift = Math.max(1, countBits(maxCode - minCode) - bucketBits);
-        codeBytes = Math.ceilDiv(bucketShift, Byte.SIZE);
-        rowIdBytes = Math.ceilDiv(countBits(endRowId - firstRowId), Byte.SIZE);
-
-        directoryOffset = offset + (long) filterWordCount * Long.BYTES;
-        entriesOffset = directoryOffset + (getBucketCount() + 1L) * Short.BYTES;
+        codeBits = Math.ceilDiv(bucketShift, alignmentBits) * alignmentBits;
+        entryBytes = Math.ceilDiv(codeBits + this.rowIdBits, Byte.SIZE) + keyBytes;
     }
 
-    private static int countBits(long value) {
+    RunPartition(
+            long minCode,
+            long maxCode,
+            int entryCount,
+            long minRowId,
+            int rowIdBits,
+            int keyBytes,
+            int filterBlockCount) {
+        this(minCode, maxCode, entryCount, minRowId, rowIdBits, keyBytes, filterBlockCount, 1);
+    }
+
+    /** Creates a partition of a file below {@link RunFile#VERSION}, whose fields take whole bytes. */
+    static RunPartition createLegacy(long minCode, long maxCode, int entryCount, long firstRowId, long endRowId) {
+        int filterWordCount = Math.ceilDiv(entryCount * LEGACY_FILTER_BITS_PER_ENTRY, Long.SIZE);
+        return new RunPartition(
+                minCode,
+                maxCode,
+                entryCount,
+                firstRowId,
+                countBits(endRowId - firstRowId),
+                0,
+                filterWordCount,
+                Byte.SIZE);
+    }
+
+    static int countBits(long value) {
         return Long.SIZE - Long.numberOfLeadingZeros(value);
     }
 
@@ -63,16 +99,11 @@ final class RunPartition {
     }
 
     long getCodeOffset(long code) {
-        return (code - minCode) & ((1L << bucketShift) - 1);
+        return truncateInteger(code - minCode, bucketShift);
     }
 
-    long getEndOffset() {
-        return getEntryOffset(entryCount);
-    }
-
-    long getFilterWordOffset(long hash) {
-        return directoryOffset
-                - (long) (filterWordCount - CodeHashes.getFilterWordIndex(hash, filterWordCount)) * Long.BYTES;
+    int getDirectoryBytes() {
+        return (getBucketCount() + 1) * Short.BYTES;
     }
 
     /** The 32 bits at this offset are the indexes of the bucket's first entry and of the next bucket's. */
@@ -81,46 +112,50 @@ final class RunPartition {
     }
 
     long getEntryOffset(int entryIndex) {
-        return entriesOffset + (long) entryIndex * (codeBytes + rowIdBytes);
+        return entriesOffset + (long) entryIndex * entryBytes;
     }
 
-    /** See {@link PagedRange#readLong(long, long)} for {@code slot}. */
-    long readCodeOffset(PagedRange content, long slot, int entryIndex) {
-        return truncateInteger(content.readLong(slot, getEntryOffset(entryIndex)), codeBytes);
+    /** See {@link PagedRange#readLong(long, long)} for {@code origin}. Each read of an entry can take 7 bytes beyond it. */
+    long readCodeOffset(PagedRange content, long origin, int entryIndex) {
+        return truncateInteger(content.readLong(origin, getEntryOffset(entryIndex)), bucketShift);
     }
 
-    long readRowId(PagedRange content, long slot, int entryIndex) {
-        return firstRowId + truncateInteger(content.readLong(slot, getEntryOffset(entryIndex) + codeBytes), rowIdBytes);
+    long readRowId(PagedRange content, long origin, int entryIndex) {
+        long word = content.readLong(origin, getEntryOffset(entryIndex) + (codeBits >>> 3));
+        return minRowId + truncateInteger(word >>> (codeBits & 7), rowIdBits);
     }
 
-    private static long truncateInteger(long word, int byteCount) {
-        return word & (-1L >>> (Long.SIZE - byteCount * Byte.SIZE));
+    int getKeyWordCount() {
+        return (keyBytes + Long.BYTES - 1) >>> 3;
+    }
+
+    long readKeyWord(PagedRange content, long origin, int entryIndex, int wordIndex) {
+        int remainingBytes = keyBytes - wordIndex * Long.BYTES;
+        long word = content.readLong(origin, getEntryOffset(entryIndex + 1) - remainingBytes);
+        return truncateInteger(word, Math.min(Long.SIZE, remainingBytes * Byte.SIZE));
+    }
+
+    /** Returns whether an entry stores {@code key}, which must not be absent. */
+    boolean hasKey(PagedRange content, long origin, int entryIndex, InlineKey key) {
+        long difference = key.getWordCount() > getKeyWordCount() ? 1 : 0;
+        for (int wordIndex = 0; wordIndex < getKeyWordCount(); wordIndex++) {
+            difference |= key.getWord(wordIndex) ^ readKeyWord(content, origin, entryIndex, wordIndex);
+        }
+        return difference == 0;
+    }
+
+    private static long truncateInteger(long word, int bitCount) {
+        return word & (-1L >>> (Long.SIZE - bitCount));
     }
 
     /** Returns the index of the first entry from {@code start} to {@code end} whose offset is at least {@code codeOffset}. */
-    int findFirstEntry(PagedRange content, long slot, int start, int end, long codeOffset) {
+    int findFirstEntry(PagedRange content, long origin, int start, int end, long codeOffset) {
         int low = start;
         for (int length = end - start + 1; length > 1; length -= length >>> 1) {
             int half = length >>> 1;
             // Offsets have at most 63 bits, so the sign of their difference selects the half without a branch.
-            low += half & (int) ((readCodeOffset(content, slot, low + half - 1) - codeOffset) >> 63);
+            low += half & (int) ((readCodeOffset(content, origin, low + half - 1) - codeOffset) >> 63);
         }
         return low;
-    }
-
-    void decodeEntries(SequentialReader reader, PairArray target) {
-        int[] bucketBounds = new int[getBucketCount()];
-        Arrays.setAll(bucketBounds, bucket -> (int) reader.readLong(getDirectoryOffset(bucket)));
-        for (int bucket = 0; bucket < bucketBounds.length; bucket++) {
-            long bucketCode = minCode + ((long) bucket << bucketShift);
-            for (int entryIndex = bucketBounds[bucket] & 0xFFFF;
-                    entryIndex < bucketBounds[bucket] >>> Short.SIZE;
-                    entryIndex++) {
-                long offset = getEntryOffset(entryIndex);
-                target.addPair(
-                        bucketCode + truncateInteger(reader.readLong(offset), codeBytes),
-                        firstRowId + truncateInteger(reader.readLong(offset + codeBytes), rowIdBytes));
-            }
-        }
     }
 }

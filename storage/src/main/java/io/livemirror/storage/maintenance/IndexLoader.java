@@ -3,7 +3,7 @@ package io.livemirror.storage.maintenance;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.index.RecentKeyTable;
-import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.index.RunEntries;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowSelection;
 import io.livemirror.storage.table.SourceContext;
@@ -48,14 +48,14 @@ public final class IndexLoader {
         buildLocalRuns(context, table);
         long firstRowId = Math.max(
                 table.getVersion().coveredEndRowId(), table.getCurrentEpoch().floorRowId());
-        PairArray entries = new PairArray(1024);
         for (RowGroup group : table.getVersion().groups().findOverlapping(firstRowId, Long.MAX_VALUE)) {
-            entries.clear();
             try (RowSelection liveRows = group.selectUndeletedRows(Long.MAX_VALUE, firstRowId)) {
-                table.getVersion().keyCoder().collectEntries(liveRows, entries);
-            }
-            for (int index = 0; index < entries.getSize(); index++) {
-                table.getRecentKeys().putEntry(entries.getKey(index), entries.getValue(index), RecentKeyTable.NO_ROW);
+                RunEntries entries = new RunEntries(liveRows.getRowCount());
+                table.getVersion().keyCoder().collectEntries(liveRows, false, entries);
+                for (int index = 0; index < entries.getSize(); index++) {
+                    table.getRecentKeys()
+                            .putEntry(entries.getCode(index), entries.getRowId(index), RecentKeyTable.NO_ROW);
+                }
             }
         }
     }

@@ -1,10 +1,12 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.snapshot.TableVersion;
+import io.livemirror.storage.table.SourceContext;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,7 +19,22 @@ public final class IndexPlanner {
     /** A run is merged with the newer ones once they have this many times its entries, so about four merge at once. */
     private static final double MERGE_RATIO = 2.5;
 
+    /** Up to one row per this many bytes of storage's memory, a table's key columns are expected to stay in the buffer pool. */
+    private static final int MEMORY_BYTES_PER_CONFIRMED_ROW = 4096;
+
+    /** One dead entry per this many bytes of storage's memory is tolerated, whose filters take 2% of it. */
+    private static final int MEMORY_BYTES_PER_DEAD_ENTRY = 64;
+
+    /** Beyond those, one per this many live rows, which keeps the filters and directories under 2 bytes per row. */
+    private static final int ROWS_PER_DEAD_ENTRY = 5;
+
     private IndexPlanner() {}
+
+    /** Returns whether the new runs of a table store its hashed keys, which saves a read per lookup and triples their size. */
+    static boolean storesKeys(SourceContext context, long rowCount) {
+        return context.hasFeatureLevel3().get()
+                && rowCount > context.configuration().memoryLimitBytes() / MEMORY_BYTES_PER_CONFIRMED_ROW;
+    }
 
     /** Returns how many live rows outside runs a table may have at {@code indexPressure}. */
     public static int computeMinRowCount(int runRowCount, Pressure indexPressure) {
@@ -60,7 +77,11 @@ public final class IndexPlanner {
 
     /** Returns the runs from {@code firstRowId} to merge into one, or none. */
     static List<IndexRun> planMerge(
-            TableVersion table, long firstRowId, long undeletedRowCount, int runRowCount, UploaderRole role) {
+            TableVersion table,
+            long firstRowId,
+            long undeletedRowCount,
+            StorageConfiguration configuration,
+            UploaderRole role) {
         List<IndexRun> runs = Arrays.stream(table.runs())
                 .filter(run -> run.getFirstRowId() >= firstRowId && run.getEndRowId() <= table.coveredEndRowId())
                 .toList();
@@ -74,7 +95,11 @@ public final class IndexPlanner {
             }
             newerEntryCount += run.getEntryCount();
         }
-        boolean isMostlyDead = newerEntryCount > 2 * undeletedRowCount + runRowCount;
-        return isMostlyDead ? runs : runs.subList(start, runs.size());
+        long maxDeadCount = configuration.indexRunRowCount()
+                + Math.min(
+                        undeletedRowCount,
+                        undeletedRowCount / ROWS_PER_DEAD_ENTRY
+                                + configuration.memoryLimitBytes() / MEMORY_BYTES_PER_DEAD_ENTRY);
+        return newerEntryCount - undeletedRowCount > maxDeadCount ? runs : runs.subList(start, runs.size());
     }
 }

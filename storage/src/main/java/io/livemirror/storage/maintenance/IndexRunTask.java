@@ -4,7 +4,8 @@ import io.livemirror.core.memory.HeapShare;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.IndexRunWriter;
 import io.livemirror.storage.index.KeyCoder;
-import io.livemirror.storage.memory.PairArray;
+import io.livemirror.storage.index.RunEntries;
+import io.livemirror.storage.index.RunMerger;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.RangeObject;
@@ -65,21 +66,23 @@ public final class IndexRunTask implements Task {
         int maxEntryCount = groups.stream()
                 .mapToInt(group -> IndexPlanner.countRowsFrom(group, firstRowId))
                 .sum();
-        return createWrite(context, table, firstRowId, endRowId, null, destination, (writer, timestamp) -> {
-            SORT_PERMITS.acquireUninterruptibly();
-            try {
-                PairArray entries = new PairArray(maxEntryCount);
-                for (RowGroup group : groups) {
-                    try (RowSelection selection = group.selectUndeletedRows(timestamp, firstRowId)) {
-                        coder.collectEntries(selection, entries);
+        boolean storesKeys = IndexPlanner.storesKeys(context, countRows(context, table));
+        return createWrite(
+                context, table, firstRowId, endRowId, maxEntryCount, null, destination, (writer, timestamp) -> {
+                    SORT_PERMITS.acquireUninterruptibly();
+                    try {
+                        RunEntries entries = new RunEntries(maxEntryCount);
+                        for (RowGroup group : groups) {
+                            try (RowSelection selection = group.selectUndeletedRows(timestamp, firstRowId)) {
+                                coder.collectEntries(selection, storesKeys, entries);
+                            }
+                        }
+                        writer.writeEntries(entries);
+                        return Long.MAX_VALUE;
+                    } finally {
+                        SORT_PERMITS.release();
                     }
-                }
-                writer.writeEntries(entries);
-                return Long.MAX_VALUE;
-            } finally {
-                SORT_PERMITS.release();
-            }
-        });
+                });
     }
 
     /** Merges {@code runs}, whose ranges leave no gap, without the entries of the rows that are deleted at the horizon. */
@@ -87,7 +90,15 @@ public final class IndexRunTask implements Task {
             SourceContext context, TableStore table, List<IndexRun> runs, Destination destination) {
         long endRowId = runs.stream().mapToLong(IndexRun::getEndRowId).max().orElseThrow();
         EntryWriter merger = createMerger(context, table, runs, Long.MIN_VALUE);
-        return createWrite(context, table, runs.getFirst().getFirstRowId(), endRowId, null, destination, merger);
+        return createWrite(
+                context,
+                table,
+                runs.getFirst().getFirstRowId(),
+                endRowId,
+                countEntries(runs),
+                null,
+                destination,
+                merger);
     }
 
     /** Writes the segment that follows {@code previous}. */
@@ -98,7 +109,23 @@ public final class IndexRunTask implements Task {
                 .toList();
         RangeObject.Segment segment = Objects.requireNonNull(previous.segment());
         EntryWriter merger = createMerger(context, table, runs, segment.maxCode() + 1);
-        return createWrite(context, table, previous.firstRowId(), previous.endRowId(), segment, destination, merger);
+        return createWrite(
+                context,
+                table,
+                previous.firstRowId(),
+                previous.endRowId(),
+                countEntries(runs),
+                segment,
+                destination,
+                merger);
+    }
+
+    private static long countEntries(List<IndexRun> runs) {
+        return runs.stream().mapToLong(IndexRun::getEntryCount).sum();
+    }
+
+    private static long countRows(SourceContext context, TableStore table) {
+        return table.getTracker().countUndeletedRows(context.snapshots().getHorizon());
     }
 
     private static EntryWriter createMerger(
@@ -106,11 +133,11 @@ public final class IndexRunTask implements Task {
         RowGroupList groups = table.getVersion().groups();
         int maxEntryCount = context.configuration().indexMergeEntryCount();
         return (writer, timestamp) ->
-                writer.mergeRuns(runs, minCode, maxEntryCount, new UndeletedRowFilter(groups, timestamp));
+                RunMerger.mergeRuns(runs, minCode, maxEntryCount, new UndeletedRowFilter(groups, timestamp), writer);
     }
 
     static IndexRunTask createAdoption(SourceContext context, TableStore table, RangeObject object) {
-        return new IndexRunTask(table, () -> IndexRun.openObject(context.objects(), object), null);
+        return new IndexRunTask(table, () -> IndexRun.openObject(context.objects(), object, true), null);
     }
 
     private static IndexRunTask createWrite(
@@ -118,16 +145,21 @@ public final class IndexRunTask implements Task {
             TableStore table,
             long firstRowId,
             long endRowId,
+            long maxEntryCount,
             RangeObject.@Nullable Segment previous,
             Destination destination,
             EntryWriter entryWriter) {
         long timestamp = context.snapshots().getHorizon();
-        int formatVersion = table.getVersion().keyCoder().getRunFormatVersion();
+        int formatVersion = table.getVersion()
+                .keyCoder()
+                .getRunFormatVersion(context.hasFeatureLevel3().get());
+        long rowCount = countRows(context, table);
         RunSupplier supplier = () -> {
             try (ObjectOutput output = context.objects().createOutput()) {
-                IndexRunWriter writer = new IndexRunWriter(output, firstRowId, endRowId);
+                IndexRunWriter writer =
+                        new IndexRunWriter(output, formatVersion, firstRowId, endRowId, maxEntryCount, rowCount);
                 long maxCode = entryWriter.writeEntries(writer, timestamp);
-                writer.finishRun(formatVersion);
+                writer.finishRun();
                 if (destination.term == null) {
                     return IndexRun.openLocally(
                             context.objects(), output, "local index run of sourceId=" + context.sourceId());
@@ -140,7 +172,9 @@ public final class IndexRunTask implements Task {
                     segment = new RangeObject.Segment(name, Long.MIN_VALUE, maxCode);
                 }
                 return IndexRun.openObject(
-                        context.objects(), new RangeObject(name, firstRowId, endRowId, timestamp, null, segment));
+                        context.objects(),
+                        new RangeObject(name, firstRowId, endRowId, timestamp, null, segment),
+                        false);
             }
         };
         return new IndexRunTask(table, supplier, destination.role);
@@ -149,6 +183,7 @@ public final class IndexRunTask implements Task {
     @Override
     public void prepare() throws IOException {
         run = supplier.createRun();
+        run.preloadPages();
     }
 
     @Override

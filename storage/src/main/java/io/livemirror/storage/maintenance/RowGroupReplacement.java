@@ -4,10 +4,12 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
+import io.livemirror.storage.snapshot.TableVersion;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -51,16 +53,21 @@ public abstract class RowGroupReplacement implements Task {
     public final void prepare() throws IOException {
         createTargets(targets::add);
         List<ColumnSchema> columns = table.getReplayedColumns();
+        TableVersion version = table.getVersion();
+        boolean areKeys = columns.size() == version.keyCoder().getColumns().size();
         for (RowGroup target : targets) {
-            if (target.getData() instanceof FileData file) {
-                file.prepareValueReads(
-                        columns,
-                        columns.size()
-                                == table.getVersion().keyCoder().getColumns().size());
+            if (target.getData() instanceof FileData file && !(areKeys && hasInlineKeys(version, target))) {
+                file.prepareValueReads(columns, areKeys);
             }
         }
         copiedThroughTimestamp = timestamp;
         copyNewDeletions();
+    }
+
+    /** Returns whether replay finds the keys of {@code group} in an index run, and so does not read them from its file. */
+    private static boolean hasInlineKeys(TableVersion version, RowGroup group) {
+        return Arrays.stream(version.runs())
+                .anyMatch(run -> run.hasInlineKeys() && run.getEndRowId() >= group.getEndRowId());
     }
 
     /** Copies the deletions through the watermark, up to which the chains are complete, so that the install is short. */

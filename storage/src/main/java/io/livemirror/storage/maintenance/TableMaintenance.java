@@ -330,7 +330,7 @@ final class TableMaintenance {
                 table.getVersion(),
                 lastSegment == null ? 0 : lastSegment.endRowId(),
                 undeletedRowCount,
-                configuration.indexRunRowCount(),
+                configuration,
                 context.role());
         if ((!runs.isEmpty() || lastSegment != null) && tryAcquireRewritePermit()) {
             indexMergeSlot.submitRewrite(

@@ -1,18 +1,20 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.storage.history.HistorySnapshot;
+import io.livemirror.storage.index.RunMerger;
 import io.livemirror.storage.rowgroup.Bitmaps;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.RowGroupList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the rows that were not deleted at a pinned timestamp. It copies the bitmaps only of the row groups with many
  * later deletions, so its memory follows the changes and not the table. For one thread.
  */
-final class UndeletedRowFilter implements LongPredicate {
+final class UndeletedRowFilter implements LongPredicate, RunMerger.RowFilter {
     private static final int MAX_UNDONE_ENTRY_COUNT = 64;
     private static final long[] NOT_COPIED = {};
 
@@ -20,6 +22,9 @@ final class UndeletedRowFilter implements LongPredicate {
     private final long timestamp;
     private final Map<RowGroup, long[]> bitmaps = new HashMap<>();
     private final long[] word = new long[1];
+    private final @Nullable RowGroup[] rowGroups = new RowGroup[RunMerger.CHUNK_ENTRY_COUNT];
+    private final int[] rowIndexes = new int[RunMerger.CHUNK_ENTRY_COUNT];
+    private final long[] liveWords = new long[RunMerger.CHUNK_ENTRY_COUNT];
 
     UndeletedRowFilter(RowGroupList groups, long timestamp) {
         this.groups = groups;
@@ -28,14 +33,37 @@ final class UndeletedRowFilter implements LongPredicate {
 
     @Override
     public boolean test(long rowId) {
-        RowGroup group = groups.findGroup(rowId);
-        int rowIndex = group == null ? -1 : group.getRowIds().findRowIndex(rowId);
-        if (group == null || rowIndex < 0) {
-            return false;
+        long[] rowIds = {rowId};
+        rejectRows(rowIds, 1);
+        return rowIds[0] >= 0;
+    }
+
+    /** Each loop takes one cache miss per row, and those overlap. */
+    @Override
+    public void rejectRows(long[] rowIds, int count) {
+        for (int index = 0; index < count; index++) {
+            rowGroups[index] = groups.findGroup(rowIds[index]);
         }
-        if (group.isLive(rowIndex)) {
-            return true;
+        for (int index = 0; index < count; index++) {
+            RowGroup group = rowGroups[index];
+            rowIndexes[index] = group == null ? -1 : group.getRowIds().findRowIndex(rowIds[index]);
         }
+        for (int index = 0; index < count; index++) {
+            RowGroup group = rowGroups[index];
+            liveWords[index] = group == null ? 0 : group.getLiveWord(Math.max(0, rowIndexes[index]));
+        }
+        for (int index = 0; index < count; index++) {
+            RowGroup group = rowGroups[index];
+            int rowIndex = rowIndexes[index];
+            if (group == null
+                    || rowIndex < 0
+                    || ((liveWords[index] >>> rowIndex & 1) == 0 && !isDeletedLater(group, rowIndex))) {
+                rowIds[index] = -1;
+            }
+        }
+    }
+
+    private boolean isDeletedLater(RowGroup group, int rowIndex) {
         long[] words = bitmaps.computeIfAbsent(group, this::copyBitmapIfHot);
         if (words.length > 0) {
             return Bitmaps.isSet(words, rowIndex);

@@ -25,6 +25,14 @@ public final class PairArray {
         return pairs[2 * index + 1];
     }
 
+    public void setKey(int index, long key) {
+        pairs[2 * index] = key;
+    }
+
+    public void setValue(int index, long value) {
+        pairs[2 * index + 1] = value;
+    }
+
     public void addPair(long key, long value) {
         addPairUnless(key, value, 0);
     }

@@ -3,7 +3,6 @@ package io.livemirror.storage.prefetch;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.Prefetch;
-import io.livemirror.storage.memory.PageLoader;
 import io.livemirror.storage.snapshot.Pin;
 import io.livemirror.storage.snapshot.TableVersion;
 import io.livemirror.storage.table.PrefetchedRows;
@@ -18,11 +17,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up the keys of batches in one source's index runs before they are replayed. All lookups advance in rounds, and
- * the disk reads of a round are in flight together. The rows that are found are handed to replay, which then
- * does not read the runs for them. Thread-safe.
+ * Looks up the keys of batches in one source's index runs before they are replayed. The results are handed to replay,
+ * which then does not read the runs for them. Thread-safe.
  */
 public final class BatchPrefetcher {
+    /** A search of more keys allocates its scratch space, about 200 bytes per key, for one use. */
+    private static final int MAX_REUSED_CODE_COUNT = 8192;
+
+    private static final ThreadLocal<KeySearch> SEARCHES = ThreadLocal.withInitial(KeySearch::new);
+
     private final SourceContext context;
     private final SourceTables tables;
     private @Nullable RecentCodeFilter recentCodes;
@@ -39,10 +42,27 @@ public final class BatchPrefetcher {
             if (pin == null) {
                 return Collections.nCopies(batches.size(), () -> {});
             }
-            List<List<TableLookups>> lookupsByBatch =
-                    batches.stream().map(batch -> createLookups(pin, batch)).toList();
-            loadRows(lookupsByBatch.stream().flatMap(List::stream).toList());
-            return lookupsByBatch.stream().map(this::createResult).toList();
+            List<TableLookups> lookups = new ArrayList<>();
+            List<Prefetch> results = new ArrayList<>();
+            int codeCount = 0;
+            for (ChangeBatch batch : batches) {
+                Map<Integer, PrefetchedRows> rowsByTableId = new HashMap<>();
+                for (TableChanges changes : batch.tables()) {
+                    TableVersion table = pin.findTable(changes.schema().id());
+                    if (table != null && table.runs().length > 0) {
+                        lookups.add(new TableLookups(table, changes, codeCount));
+                        codeCount += lookups.getLast().probes.getProbeCount();
+                        rowsByTableId.put(changes.schema().id(), lookups.getLast().results);
+                    }
+                }
+                results.add(createResult(rowsByTableId));
+            }
+            try (ValueLoader values = new ValueLoader()) {
+                KeySearch search = codeCount > MAX_REUSED_CODE_COUNT ? new KeySearch() : SEARCHES.get();
+                search.findRows(lookups, codeCount, getRecentCodes(), values);
+                values.loadValues();
+            }
+            return results;
         }
     }
 
@@ -53,34 +73,7 @@ public final class BatchPrefetcher {
         return recentCodes;
     }
 
-    private List<TableLookups> createLookups(Pin pin, ChangeBatch batch) {
-        List<TableLookups> lookups = new ArrayList<>();
-        for (TableChanges changes : batch.tables()) {
-            TableVersion table = pin.findTable(changes.schema().id());
-            if (table != null && table.runs().length > 0) {
-                lookups.add(new TableLookups(table, changes, getRecentCodes()));
-            }
-        }
-        return lookups;
-    }
-
-    private void loadRows(List<TableLookups> tableLookups) {
-        PageLoader pages = new PageLoader();
-        List<KeyLookup> pending = new ArrayList<>();
-        tableLookups.forEach(table -> pending.addAll(table.lookups));
-        while (!pending.isEmpty()) {
-            pending.removeIf(lookup -> lookup.advanceLookup(pages));
-            pages.waitForRanges();
-        }
-        try (ValueLoader values = new ValueLoader()) {
-            tableLookups.forEach(table -> table.collectValues(values));
-            values.loadValues();
-        }
-    }
-
-    private Prefetch createResult(List<TableLookups> tableLookups) {
-        Map<Integer, PrefetchedRows> rowsByTableId = new HashMap<>();
-        tableLookups.forEach(table -> rowsByTableId.put(table.changes.schema().id(), table.collectRows()));
+    private Prefetch createResult(Map<Integer, PrefetchedRows> rowsByTableId) {
         return () -> rowsByTableId.forEach((tableId, rows) -> {
             TableStore table = tables.findTable(tableId);
             if (table != null) {

@@ -1,21 +1,32 @@
 package io.livemirror.storage.prefetch;
 
 /**
- * The keys of about one source's last 65,536 changes. Their rows are in write buffers, so a lookup in the runs would be wasted.
- * A wrong answer costs only time, so threads use it without synchronization.
+ * The keys of one source that have changed since their table's last index run. The hash table has their rows, so a lookup
+ * in the runs would be wasted. A wrong answer costs only time, so threads use it without synchronization.
  */
 final class RecentCodeFilter {
-    private static final int INDEX_BITS = 16;
+    /** Row ids are compared without this many low bits. */
+    static final int STAMP_SHIFT = 10;
+
+    private static final int INDEX_BITS = 18;
+    private static final int STAMP_BITS = 14;
+
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    private final int[] fingerprints = new int[1 << INDEX_BITS];
+    /** Some bits of the table's next row id at the key's last change, above a fingerprint. */
+    private final int[] entries = new int[1 << INDEX_BITS];
 
-    /** Records a change of a key, and returns whether it had no recent one. */
-    boolean addCode(int tableId, long code) {
+    /** Records a change of a key whose new row is at or above {@code nextRowId}. Returns whether runs can have its current row. */
+    boolean addCode(int tableId, long code, long nextRowId, long coveredEndRowId) {
         long hash = (code + tableId * MULTIPLIER) * MULTIPLIER;
         int index = (int) (hash >>> (Long.SIZE - INDEX_BITS));
-        boolean isNew = fingerprints[index] != Long.hashCode(hash);
-        fingerprints[index] = Long.hashCode(hash);
-        return isNew;
+        int previous = entries[index];
+        int entry = computeStamp(nextRowId) | Long.hashCode(hash) << STAMP_BITS >>> STAMP_BITS;
+        entries[index] = entry;
+        return (previous ^ entry) << STAMP_BITS != 0 || previous - computeStamp(coveredEndRowId) < 0;
+    }
+
+    private static int computeStamp(long rowId) {
+        return (int) (rowId >>> STAMP_SHIFT) << (Integer.SIZE - STAMP_BITS);
     }
 }

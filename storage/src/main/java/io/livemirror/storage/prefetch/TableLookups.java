@@ -1,87 +1,89 @@
 package io.livemirror.storage.prefetch;
 
-import io.livemirror.core.schema.ColumnSchema;
-import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.Operation;
 import io.livemirror.protocol.change.TableChanges;
-import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.TableVersion;
+import io.livemirror.storage.table.KeyProbes;
 import io.livemirror.storage.table.PrefetchedRows;
-import java.util.ArrayList;
-import java.util.List;
 
-/** The lookups of one batch's keys in one table. */
+/** The keys of one batch's changes to one table, by their positions in {@link PrefetchedRows}. */
 final class TableLookups {
-    final TableChanges changes;
-    final List<KeyLookup> lookups = new ArrayList<>();
-    private final KeyCoder coder;
+    private static final int NO_NEW_ROW = -1;
 
-    TableLookups(TableVersion table, TableChanges changes, RecentCodeFilter recentCodes) {
+    final TableVersion table;
+    final TableChanges changes;
+    final KeyProbes probes;
+    final PrefetchedRows results;
+    /** The index in its {@link KeySearch} of the key at position 0. */
+    final int firstCodeIndex;
+
+    /** By position, the row of the batch that takes its omitted values from the row that is found. Empty if no row omits one. */
+    private final int[] newRowIndexes;
+
+    TableLookups(TableVersion table, TableChanges changes, int firstCodeIndex) {
+        this.table = table;
         this.changes = changes;
-        coder = table.keyCoder();
-        long[] rowCodes = computeCodes(
-                coder.selectKeyColumns(changes.rows().columns()), changes.rows().rowCount());
-        long[] keyCodes = computeCodes(changes.keys().columns(), changes.keys().rowCount());
+        this.firstCodeIndex = firstCodeIndex;
+        results = new PrefetchedRows(changes, table);
+        probes = KeyProbes.createForAllChanges(table.keyCoder(), changes);
+        newRowIndexes = new int[changes.omitted() == null ? 0 : probes.getProbeCount()];
+    }
+
+    /** Stores the code indexes of the keys that runs can have in {@code codeIndexes}, and returns their number. */
+    int selectKeys(RecentCodeFilter recentCodes, int[] codeIndexes, boolean[] expectsRow) {
+        long nextRowId = table.timeline().getNextRowId();
+        int count = 0;
         int rowIndex = 0;
-        int keyIndex = 0;
+        int keyPosition = changes.rows().rowCount();
         for (byte operation : changes.operations()) {
             if (Operation.hasKey(operation)) {
-                int newRowIndex = Operation.hasRow(operation) ? rowIndex : KeyLookup.NO_NEW_ROW;
-                if (recentCodes.addCode(changes.schema().id(), keyCodes[keyIndex])) {
-                    lookups.add(new KeyLookup(table, keyCodes[keyIndex], true, newRowIndex));
-                }
-                keyIndex++;
+                describeKey(keyPosition, true, Operation.hasRow(operation) ? rowIndex : NO_NEW_ROW, expectsRow);
+                codeIndexes[count] = firstCodeIndex + keyPosition;
+                // The hash table will not have this key, so its next insertion needs a lookup.
+                count += recordChange(
+                        recentCodes, keyPosition++, table.coveredEndRowId() - (1 << RecentCodeFilter.STAMP_SHIFT));
             }
             if (Operation.hasRow(operation)) {
                 boolean isUpdate = operation == Operation.UPDATE;
-                if (recentCodes.addCode(changes.schema().id(), rowCodes[rowIndex])) {
-                    lookups.add(new KeyLookup(
-                            table, rowCodes[rowIndex], isUpdate, isUpdate ? rowIndex : KeyLookup.NO_NEW_ROW));
-                }
-                rowIndex++;
+                describeKey(rowIndex, isUpdate, isUpdate ? rowIndex : NO_NEW_ROW, expectsRow);
+                codeIndexes[count] = firstCodeIndex + rowIndex;
+                count += recordChange(recentCodes, rowIndex++, nextRowId);
             }
         }
+        return count;
     }
 
-    private long[] computeCodes(ColumnVector[] keyColumns, int count) {
-        long[] codes = new long[count];
-        if (count > 0) {
-            coder.computeCodes(coder.normalizeKeys(keyColumns, count), 0, count, codes, 0);
+    private void describeKey(int position, boolean isExpected, int newRowIndex, boolean[] expectsRow) {
+        expectsRow[firstCodeIndex + position] = isExpected;
+        if (newRowIndexes.length > 0) {
+            newRowIndexes[position] = newRowIndex;
         }
-        return codes;
     }
 
-    /** Adds the values that replay reads from the rows that were found: hashed keys, and what updates omit. */
-    void collectValues(ValueLoader values) {
-        for (KeyLookup lookup : lookups) {
-            RowGroup group = lookup.getGroup();
-            if (group != null && (changes.omitted() != null || !coder.isExact(lookup.code))) {
-                List<ColumnSchema> columns = changes.schema().columns();
-                for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-                    int columnId = columns.get(columnIndex).id();
-                    if (isOmitted(lookup, columnIndex)
-                            || (!coder.isExact(lookup.code)
-                                    && changes.schema().keyColumnIds().contains(columnId))) {
-                        values.addValue(group, columnId, lookup.getRowIndex());
-                    }
-                }
+    /** Returns 1 if the key needs a lookup, and otherwise 0. */
+    private int recordChange(RecentCodeFilter recentCodes, int position, long nextRowId) {
+        return recentCodes.addCode(
+                        changes.schema().id(), probes.getCodes()[position], nextRowId, table.coveredEndRowId())
+                ? 1
+                : 0;
+    }
+
+    /** Adds the values that replay reads from a row that was found: its key unless {@code hasKey}, and what an update omits. */
+    void collectValues(int position, RowGroup group, int rowIndex, boolean hasKey, ValueLoader values) {
+        if (!hasKey) {
+            changes.schema().keyColumnIds().forEach(columnId -> values.addValue(group, columnId, rowIndex));
+        }
+        var omitted = changes.omitted();
+        if (omitted == null || newRowIndexes[position] == NO_NEW_ROW) {
+            return;
+        }
+        for (int columnIndex = 0; columnIndex < omitted.length; columnIndex++) {
+            boolean[] flags = omitted[columnIndex];
+            if (flags != null && flags[newRowIndexes[position]]) {
+                values.addValue(
+                        group, changes.schema().columns().get(columnIndex).id(), rowIndex);
             }
         }
-    }
-
-    private boolean isOmitted(KeyLookup lookup, int columnIndex) {
-        boolean[] flags = changes.omitted() == null ? null : changes.omitted()[columnIndex];
-        return flags != null && lookup.newRowIndex != KeyLookup.NO_NEW_ROW && flags[lookup.newRowIndex];
-    }
-
-    PrefetchedRows collectRows() {
-        PrefetchedRows rows = new PrefetchedRows();
-        for (KeyLookup lookup : lookups) {
-            if (lookup.getGroup() != null) {
-                rows.addRow(lookup.code, lookup.getRowId());
-            }
-        }
-        return rows;
     }
 }

@@ -1,17 +1,24 @@
 package io.livemirror.storage.table;
 
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.protocol.change.Operation;
 import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.storage.index.InlineKey;
 import io.livemirror.storage.index.KeyCoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that the changes to one table look up, a slice at a time. The first probes of a slice are the keys of its
  * rows, in row order, and the rest are its old keys.
  */
-final class KeyProbes {
+public final class KeyProbes implements InlineKey.Source {
+    private final TableChanges changes;
     private final KeyCoder coder;
     private final ColumnVector[] rowKeys;
     private final ColumnVector[] oldKeys;
+    /** By row of the changes. */
+    private final byte[] rowOperations;
+
     private long[] codes = {};
     private int rowStart;
     private int rowCount;
@@ -21,11 +28,26 @@ final class KeyProbes {
 
     KeyProbes(KeyCoder coder, TableChanges changes) {
         this.coder = coder;
+        this.changes = changes;
+        rowOperations = new byte[changes.rows().rowCount() + 1];
+        int rowIndex = 0;
+        for (byte operation : changes.operations()) {
+            rowOperations[rowIndex] = operation;
+            rowIndex += Operation.countRows(operation);
+        }
         rowKeys = coder.normalizeKeys(
                 coder.selectKeyColumns(changes.rows().columns()), changes.rows().rowCount());
         oldKeys = changes.keys().rowCount() == 0
                 ? rowKeys
                 : coder.normalizeKeys(changes.keys().columns(), changes.keys().rowCount());
+    }
+
+    /** Returns one slice with all keys. */
+    public static KeyProbes createForAllChanges(KeyCoder coder, TableChanges changes) {
+        KeyProbes probes = new KeyProbes(coder, changes);
+        probes.setCodes(new long[changes.rows().rowCount() + changes.keys().rowCount()]);
+        probes.advanceSlice(changes.rows().rowCount(), changes.keys().rowCount());
+        return probes;
     }
 
     /** Moves to the next {@code sliceRowCount} rows and {@code sliceKeyCount} old keys, and computes their codes. */
@@ -50,11 +72,11 @@ final class KeyProbes {
         codes = newCodes;
     }
 
-    long[] getCodes() {
+    public long[] getCodes() {
         return codes;
     }
 
-    int getProbeCount() {
+    public int getProbeCount() {
         return rowCount + oldKeyCount;
     }
 
@@ -66,7 +88,29 @@ final class KeyProbes {
         return rowCount;
     }
 
-    boolean isExact(int probeIndex) {
+    /** Returns {@code prefetched} if it has the results of these changes, and otherwise null. */
+    @Nullable
+    PrefetchedRows selectOwnRows(@Nullable PrefetchedRows prefetched) {
+        return prefetched != null && prefetched.belongsTo(changes, coder) ? prefetched : null;
+    }
+
+    /** Returns a probe's position in {@link PrefetchedRows}. */
+    int getPosition(int probeIndex) {
+        return getKeyIndex(probeIndex)
+                + (probeIndex < rowCount ? 0 : changes.rows().rowCount());
+    }
+
+    /** Returns whether the probe's change updates or deletes a row with its key. */
+    boolean expectsRow(int probeIndex) {
+        return probeIndex >= rowCount || rowOperations[rowStart + probeIndex] == Operation.UPDATE;
+    }
+
+    @Override
+    public void encodeKey(int probeIndex, InlineKey target) {
+        coder.encodeKey(codes[probeIndex], getKeys(probeIndex), getKeyIndex(probeIndex), target);
+    }
+
+    public boolean isExact(int probeIndex) {
         return !hasHashedCodes || coder.isExact(codes[probeIndex]);
     }
 

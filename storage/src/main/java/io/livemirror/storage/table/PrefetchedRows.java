@@ -1,20 +1,50 @@
 package io.livemirror.storage.table;
 
-import io.livemirror.storage.index.RecentKeyTable;
+import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.storage.index.KeyCoder;
 import io.livemirror.storage.snapshot.TableVersion;
-import org.agrona.collections.Long2ObjectHashMap;
 
-/** The rows that another thread has found in the index runs for the keys of one batch. They may have been deleted since. */
+/**
+ * What another thread has found in the index runs for the keys of one {@link TableChanges}. A key's <em>position</em> is
+ * the index of its row, or the row count plus the index of its old key.
+ *
+ * <p>A <em>settled</em> key has no live row below {@link #getCoveredEndRowId} but the one that was found, if any. That
+ * stays true, because no row is added there and a dead row stays dead. The row may have been deleted since.
+ */
 public final class PrefetchedRows {
-    private final Long2ObjectHashMap<Long> rowIdsByCode = new Long2ObjectHashMap<>();
+    private final TableChanges changes;
+    private final KeyCoder coder;
+    private final long coveredEndRowId;
+    /** By position: twice the successor of the row id, plus 1 if the key is settled. */
+    private final long[] results;
 
-    public void addRow(long code, long rowId) {
-        rowIdsByCode.put(code, Long.valueOf(rowId));
+    public PrefetchedRows(TableChanges changes, TableVersion table) {
+        this.changes = changes;
+        coder = table.keyCoder();
+        coveredEndRowId = table.coveredEndRowId();
+        results = new long[changes.rows().rowCount() + changes.keys().rowCount()];
     }
 
-    /** Returns a live row of {@code table} with {@code code}, or {@link RecentKeyTable#NO_ROW} if only the runs can tell. */
-    long findLiveRowId(TableVersion table, long code) {
-        Long rowId = rowIdsByCode.get(code);
-        return rowId != null && table.isLive(rowId) ? rowId : RecentKeyTable.NO_ROW;
+    /** {@code rowId} is {@link RecentKeyTable#NO_ROW}, a row with the key if {@code isSettled}, and otherwise one with its code. */
+    public void setResult(int position, long rowId, boolean isSettled) {
+        results[position] = 2 * (rowId + 1) + (isSettled ? 1 : 0);
+    }
+
+    /** Replay can skip a part of a batch, or decode it again after a change of its table. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean belongsTo(TableChanges replayed, KeyCoder currentCoder) {
+        return changes == replayed && coder.hasSameFormat(currentCoder);
+    }
+
+    long getCoveredEndRowId() {
+        return coveredEndRowId;
+    }
+
+    public long getRowId(int position) {
+        return (results[position] >>> 1) - 1;
+    }
+
+    boolean isSettled(int position) {
+        return (results[position] & 1) != 0;
     }
 }

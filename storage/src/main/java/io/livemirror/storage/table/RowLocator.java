@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RowLocator {
     private final RunProber runProber = new RunProber();
     private final ValueGatherer gatherer;
-    /** (Probe index, row id) pairs that have the probe's code. */
+    /** For each row with a probe's code: twice the probe index, plus 1 if the row is known to have its key; and the row id. */
     private final PairArray candidates;
 
     private final long[] scratch;
@@ -30,6 +30,8 @@ final class RowLocator {
     private final long[] recentRowIds;
 
     private final int[] missedProbeIndexes;
+    /** The probes for which prefetch has searched the runs that existed then. */
+    private final int[] settledProbeIndexes;
     /** The probes whose codes have too many versions in the runs to be listed. */
     private final BitSet hotProbeIndexes = new BitSet();
     /** (Probe index, row id) pairs of the older live rows of keys that were stored under another comparison. */
@@ -53,6 +55,7 @@ final class RowLocator {
         scratch = new long[3 * maxProbeCount];
         recentRowIds = new long[maxProbeCount];
         missedProbeIndexes = new int[maxProbeCount];
+        settledProbeIndexes = new int[maxProbeCount];
         groups = new RowGroup[maxProbeCount];
         rowIndexes = new int[maxProbeCount];
         rowIds = new long[maxProbeCount];
@@ -83,49 +86,66 @@ final class RowLocator {
     }
 
     void locateRows(TableStore table, KeyProbes probes) {
-        TableVersion version = table.getVersion();
-        int probeCount = probes.getProbeCount();
-        Arrays.fill(groups, 0, probeCount, null);
+        Arrays.fill(groups, 0, probes.getProbeCount(), null);
         duplicates.clear();
         int missedCount = collectRecentCandidates(table.getRecentKeys(), probes);
-        PrefetchedRows prefetched = table.getPrefetchedRows();
+        PrefetchedRows prefetched = probes.selectOwnRows(table.getPrefetchedRows());
         if (prefetched != null) {
-            missedCount = collectPrefetchedCandidates(prefetched, version, probes, missedCount);
+            missedCount = usePrefetchedRows(prefetched, table, probes, missedCount);
         }
-        collectRunCandidates(table, probes, missedCount);
-        if (resolveCandidates(version, probes)) {
-            table.recordReplayedColumns(version.keyCoder().getColumns());
-        }
+        searchRuns(table, probes, 0, missedProbeIndexes, missedCount);
         if (probes.hasHashedCodes()) {
             locateCollidingKeys(table, probes);
         }
     }
 
-    /** Searches the runs for the first {@code missedCount} of {@code missedProbeIndexes}. */
-    private void collectRunCandidates(TableStore table, KeyProbes probes, int missedCount) {
+    /** Resolves the collected candidates, and those that the runs above {@code firstRowId} have for {@code probeIndexes[0..count)}. */
+    private void searchRuns(TableStore table, KeyProbes probes, long firstRowId, int[] probeIndexes, int count) {
         TableVersion version = table.getVersion();
         DeadVersionCache deadVersions = table.getDeadVersions();
         long[] codes = probes.getCodes();
         hotProbeIndexes.clear();
-        int batchedCount = deadVersions.isEmpty() ? missedCount : 0;
-        for (int index = batchedCount; index < missedCount; index++) {
-            int probeIndex = missedProbeIndexes[index];
+        int batchedCount = deadVersions.isEmpty() ? count : 0;
+        for (int index = batchedCount; index < count; index++) {
+            int probeIndex = probeIndexes[index];
             if (deadVersions.containsCode(codes[probeIndex])) {
                 hotProbeIndexes.set(probeIndex);
             } else {
-                missedProbeIndexes[batchedCount++] = probeIndex;
+                probeIndexes[batchedCount++] = probeIndex;
             }
         }
-        hotProbeIndexes.or(
-                runProber.findBoundedEntries(version.runs(), codes, missedProbeIndexes, batchedCount, candidates));
+        runProber.startSearch(codes, probes);
+        runProber.addCodes(version.runs(), firstRowId, probeIndexes, batchedCount, probes::expectsRow);
+        while (runProber.searchNextRuns()) {
+            resolveMatches(table, probes);
+        }
+        hotProbeIndexes.or(runProber.getIncompleteCodeIndexes());
         if (!hotProbeIndexes.isEmpty()) {
             Map<Long, long[]> rowIdsByCode = new HashMap<>();
             hotProbeIndexes.stream().forEach(probeIndex -> {
                 for (long rowId : rowIdsByCode.computeIfAbsent(
                         codes[probeIndex], code -> deadVersions.findLiveRowIds(version, code))) {
-                    candidates.addPair(probeIndex, rowId);
+                    candidates.addPair(2L * probeIndex, rowId);
                 }
             });
+        }
+        resolveCandidates(table, probes);
+    }
+
+    /** Resolves the matches of one round, and ends the search for each key whose row it has found. */
+    private void resolveMatches(TableStore table, KeyProbes probes) {
+        int matchCount = runProber.getMatchCount();
+        for (int index = 0; index < matchCount; index++) {
+            candidates.addPair(
+                    2L * runProber.getCodeIndex(index) + (runProber.hasEqualKey(index) ? 1 : 0),
+                    runProber.getRowId(index));
+        }
+        resolveCandidates(table, probes);
+        boolean mayFindDuplicates = table.getVersion().keyCoder().mayFindDuplicates();
+        for (int index = 0; !mayFindDuplicates && index < matchCount; index++) {
+            if (groups[runProber.getCodeIndex(index)] != null) {
+                runProber.finishCode(runProber.getCodeIndex(index));
+            }
         }
     }
 
@@ -138,7 +158,7 @@ final class RowLocator {
         int missedCount = 0;
         for (int probeIndex = 0; probeIndex < probeCount; probeIndex++) {
             long missMask = recentRowIds[probeIndex] >> 63;
-            candidates.addPairUnless(probeIndex, recentRowIds[probeIndex], missMask);
+            candidates.addPairUnless(2L * probeIndex, recentRowIds[probeIndex], missMask);
             missedProbeIndexes[missedCount] = probeIndex;
             missedCount -= (int) missMask;
         }
@@ -146,24 +166,38 @@ final class RowLocator {
             long rowId = recentRowIds[probeIndex];
             for (int skipCount = 1; rowId != RecentKeyTable.NO_ROW; skipCount++) {
                 rowId = recentKeys.findRowId(codes[probeIndex], skipCount);
-                candidates.addPairUnless(probeIndex, rowId, rowId >> 63);
+                candidates.addPairUnless(2L * probeIndex, rowId, rowId >> 63);
             }
         }
         return missedCount;
     }
 
-    /** Treats a prefetched row like one of the hash table. Returns how many of the {@code missedCount} probes remain. */
-    private int collectPrefetchedCandidates(
-            PrefetchedRows prefetched, TableVersion version, KeyProbes probes, int missedCount) {
+    /** An unsettled row is treated like one of the hash table. Returns how many of the {@code missedCount} probes remain. */
+    private int usePrefetchedRows(PrefetchedRows prefetched, TableStore table, KeyProbes probes, int missedCount) {
+        for (int index = 0; probes.hasHashedCodes() && index < candidates.getSize(); index++) {
+            int position = probes.getPosition((int) (candidates.getKey(index) / 2));
+            if (prefetched.isSettled(position) && prefetched.getRowId(position) == candidates.getValue(index)) {
+                candidates.setKey(index, candidates.getKey(index) + 1);
+            }
+        }
         int remainingCount = 0;
+        int settledCount = 0;
         for (int index = 0; index < missedCount; index++) {
             int probeIndex = missedProbeIndexes[index];
-            recentRowIds[probeIndex] = prefetched.findLiveRowId(version, probes.getCodes()[probeIndex]);
-            if (recentRowIds[probeIndex] == RecentKeyTable.NO_ROW) {
+            int position = probes.getPosition(probeIndex);
+            long rowId = prefetched.getRowId(position);
+            if (prefetched.isSettled(position)) {
+                candidates.addPairUnless(2L * probeIndex + 1, rowId, rowId >> 63);
+                settledProbeIndexes[settledCount++] = probeIndex;
+            } else if (rowId == RecentKeyTable.NO_ROW) {
                 missedProbeIndexes[remainingCount++] = probeIndex;
             } else {
-                candidates.addPair(probeIndex, recentRowIds[probeIndex]);
+                recentRowIds[probeIndex] = rowId;
+                candidates.addPair(2L * probeIndex, rowId);
             }
+        }
+        if (table.getVersion().coveredEndRowId() > prefetched.getCoveredEndRowId()) {
+            searchRuns(table, probes, prefetched.getCoveredEndRowId(), settledProbeIndexes, settledCount);
         }
         return remainingCount;
     }
@@ -178,26 +212,31 @@ final class RowLocator {
                 missedProbeIndexes[missedCount++] = probeIndex;
             }
         }
-        candidates.clear();
-        collectRunCandidates(table, probes, missedCount);
-        resolveCandidates(table.getVersion(), probes);
+        searchRuns(table, probes, 0, missedProbeIndexes, missedCount);
     }
 
-    /** Keeps the candidates that are live and have the full key. A key's location is its newest. Returns whether it has read stored keys. */
-    private boolean resolveCandidates(TableVersion version, KeyProbes probes) {
+    /** Locates the keys at the candidates that are live and have the full key, and removes all candidates. */
+    private void resolveCandidates(TableStore table, KeyProbes probes) {
+        if (candidates.getSize() == 0) {
+            return;
+        }
+        TableVersion version = table.getVersion();
         int count =
                 findCandidateGroups(version.groups(), version.epochs().getLast().floorRowId());
+        candidates.clear();
         findCandidateRows(count);
         int hashedCount = 0;
         for (int index = 0; index < count; index++) {
             RowGroup group = candidateGroups[index];
             int rowIndex = candidateRowIndexes[index];
-            int probeIndex = candidateProbeIndexes[index];
+            int probeIndex = candidateProbeIndexes[index] >>> 1;
             if ((candidateWords[index] >>> rowIndex & ~rowIndex >>> 31) == 0) {
                 continue;
             }
             if (probes.isExact(probeIndex)) {
                 setLocation(probeIndex, group, rowIndex, candidateRowIds[index]);
+            } else if ((candidateProbeIndexes[index] & 1) != 0) {
+                addHashedRow(probeIndex, index);
             } else {
                 candidateGroups[hashedCount] = group;
                 candidateRowIndexes[hashedCount] = rowIndex;
@@ -207,8 +246,8 @@ final class RowLocator {
         }
         if (hashedCount > 0) {
             confirmCandidates(version, probes, hashedCount);
+            table.recordReplayedColumns(version.keyCoder().getColumns());
         }
-        return hashedCount > 0;
     }
 
     /** Compares the stored keys of the first {@code count} candidates with their probes. */
@@ -217,15 +256,20 @@ final class RowLocator {
         for (int index = 0; index < count; index++) {
             int probeIndex = candidateProbeIndexes[index];
             if (probes.matchesStoredKey(probeIndex, storedKeys, index)) {
-                long rowId = candidateRowIds[index];
-                boolean isFirst = groups[probeIndex] == null;
-                if (!isFirst && rowId != rowIds[probeIndex]) {
-                    duplicates.addPair(probeIndex, Math.min(rowId, rowIds[probeIndex]));
-                }
-                if (isFirst || rowId > rowIds[probeIndex]) {
-                    setLocation(probeIndex, candidateGroups[index], candidateRowIndexes[index], rowId);
-                }
+                addHashedRow(probeIndex, index);
             }
+        }
+    }
+
+    /** Records that a live candidate has the probe's key. A key's location is its newest. */
+    private void addHashedRow(int probeIndex, int candidateIndex) {
+        long rowId = candidateRowIds[candidateIndex];
+        boolean isFirst = groups[probeIndex] == null;
+        if (!isFirst && rowId != rowIds[probeIndex]) {
+            duplicates.addPair(probeIndex, Math.min(rowId, rowIds[probeIndex]));
+        }
+        if (isFirst || rowId > rowIds[probeIndex]) {
+            setLocation(probeIndex, candidateGroups[candidateIndex], candidateRowIndexes[candidateIndex], rowId);
         }
     }
 

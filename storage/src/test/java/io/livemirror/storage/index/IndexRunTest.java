@@ -7,21 +7,24 @@ import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.vector.Vectors;
-import io.livemirror.storage.memory.PageLoader;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.SpillDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class IndexRunTest {
     /** Each run has more than one partition. */
@@ -46,89 +49,54 @@ class IndexRunTest {
         }
     }
 
+    static Stream<Arguments> listCodesAndVersions() {
+        return Arrays.stream(Codes.values())
+                .flatMap(codes -> Stream.of(
+                        Arguments.of(codes, ObjectEnvelope.BASE_VERSION), Arguments.of(codes, RunFile.VERSION)));
+    }
+
     @ParameterizedTest
-    @EnumSource
-    void findsExactlyTheKeptEntriesOfOverlappingRunsAfterAMerge(Codes codes, @TempDir Path directory)
+    @MethodSource("listCodesAndVersions")
+    void findsExactlyTheKeptEntriesOfOverlappingRunsAfterAMerge(Codes codes, int version, @TempDir Path directory)
             throws IOException {
         int rowCount = RUN_ROW_COUNT * 3 / 2;
         try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
-                IndexRun older = writeRun(spills, codes, 0);
-                IndexRun newer = writeRun(spills, codes, RUN_ROW_COUNT / 2)) {
+                IndexRun older = writeRun(spills, codes, ObjectEnvelope.BASE_VERSION, 0);
+                IndexRun newer = writeRun(spills, codes, version, RUN_ROW_COUNT / 2)) {
+            RunMerger.RowFilter filter = (rowIds, _) ->
+                    Arrays.setAll(rowIds, index -> (rowIds[index] - FIRST_ROW_ID) % 3 == 0 ? -1 : rowIds[index]);
             List<IndexRun> segments = new ArrayList<>();
             long minCode = Long.MIN_VALUE;
             do {
                 try (ObjectOutput output = spills.createOutput()) {
-                    IndexRunWriter writer = new IndexRunWriter(output, FIRST_ROW_ID, FIRST_ROW_ID + rowCount);
+                    IndexRunWriter writer = new IndexRunWriter(
+                            output, version, FIRST_ROW_ID, FIRST_ROW_ID + rowCount, rowCount, rowCount);
                     // After the last segment, the sum wraps around.
                     minCode = 1
-                            + writer.mergeRuns(
-                                    List.of(older, newer),
-                                    minCode,
-                                    RUN_ROW_COUNT * 3 / 4,
-                                    rowId -> (rowId - FIRST_ROW_ID) % 3 != 0);
-                    writer.finishRun(ObjectEnvelope.BASE_VERSION);
+                            + RunMerger.mergeRuns(
+                                    List.of(older, newer), minCode, RUN_ROW_COUNT * 3 / 4, filter, writer);
+                    writer.finishRun();
                     segments.add(openRun(output));
                 }
             } while (minCode != Long.MIN_VALUE);
-
-            long[] probes = LongStream.range(0, rowCount + 1000)
-                    .map(codes.function)
-                    .distinct()
-                    .toArray();
-            PairArray matches = new PairArray(1);
             try (IndexRun merged = new IndexRun(segments)) {
-                new RunProber()
-                        .findEntries(
-                                new IndexRun[] {merged},
-                                probes,
-                                Vectors.createRange(0, probes.length),
-                                probes.length,
-                                matches);
+                assertThat(findRowOffsets(codes, rowCount + 1000, merged))
+                        .isEqualTo(LongStream.range(0, rowCount)
+                                .filter(offset -> offset % 3 != 0)
+                                .boxed()
+                                .toList());
             }
-
-            List<Long> foundOffsets = new ArrayList<>();
-            for (int index = 0; index < matches.getSize(); index++) {
-                long offset = matches.getValue(index) - FIRST_ROW_ID;
-                assertThat(probes[(int) matches.getKey(index)]).isEqualTo(codes.function.applyAsLong(offset));
-                foundOffsets.add(offset);
-            }
-            foundOffsets.sort(null);
-            assertThat(foundOffsets)
-                    .isEqualTo(LongStream.range(0, rowCount)
-                            .filter(offset -> offset % 3 != 0)
-                            .boxed()
-                            .toList());
         }
     }
 
     @ParameterizedTest
-    @EnumSource
-    void coldSearchListsEveryEntryOfACodeInOverlappingRuns(Codes codes, @TempDir Path directory) throws IOException {
+    @MethodSource("listCodesAndVersions")
+    void listsEveryEntryOfACodeInOverlappingRuns(Codes codes, int version, @TempDir Path directory) throws IOException {
         int newerOffset = RUN_ROW_COUNT / 2;
         try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
-                IndexRun older = writeRun(spills, codes, 0);
-                IndexRun newer = writeRun(spills, codes, newerOffset)) {
-            PageLoader pages = new PageLoader();
-            List<Long> foundOffsets = new ArrayList<>();
-            for (long code : LongStream.range(0, 2L * RUN_ROW_COUNT)
-                    .map(codes.function)
-                    .distinct()
-                    .toArray()) {
-                ColdRunSearch search = new ColdRunSearch(new IndexRun[] {older, newer}, code, code % 3 == 0);
-                for (long rowId = search.findNextRowId(pages);
-                        rowId != ColdRunSearch.FINISHED;
-                        rowId = search.findNextRowId(pages)) {
-                    if (rowId == ColdRunSearch.SUSPENDED) {
-                        pages.waitForRanges();
-                    } else {
-                        assertThat(codes.function.applyAsLong(rowId - FIRST_ROW_ID))
-                                .isEqualTo(code);
-                        foundOffsets.add(rowId - FIRST_ROW_ID);
-                    }
-                }
-            }
-            foundOffsets.sort(null);
-            assertThat(foundOffsets)
+                IndexRun older = writeRun(spills, codes, version, 0);
+                IndexRun newer = writeRun(spills, codes, version, newerOffset)) {
+            assertThat(findRowOffsets(codes, 2 * RUN_ROW_COUNT, older, newer))
                     .isEqualTo(LongStream.concat(
                                     LongStream.range(0, RUN_ROW_COUNT),
                                     LongStream.range(newerOffset, newerOffset + RUN_ROW_COUNT))
@@ -138,10 +106,35 @@ class IndexRunTest {
         }
     }
 
+    /** Returns the sorted row offsets of all entries of the codes of the first {@code offsetCount} rows. */
+    private static List<Long> findRowOffsets(Codes codes, int offsetCount, IndexRun... runs) {
+        long[] probes =
+                LongStream.range(0, offsetCount).map(codes.function).distinct().toArray();
+        RunProber prober = new RunProber();
+        prober.startSearch(probes, null);
+        prober.addCodes(runs, 0, Vectors.createRange(0, probes.length), probes.length, index -> probes[index] % 3 == 0);
+        List<long[]> matches = new ArrayList<>();
+        while (prober.searchNextRuns()) {
+            for (int index = 0; index < prober.getMatchCount(); index++) {
+                matches.add(new long[] {prober.getCodeIndex(index), prober.getRowId(index)});
+            }
+        }
+        BitSet incomplete = prober.getIncompleteCodeIndexes();
+        assertThat(incomplete.isEmpty()).isEqualTo(codes != Codes.COLLIDING);
+        matches.removeIf(match -> incomplete.get((int) match[0]));
+        for (IndexRun run : runs) {
+            incomplete.stream()
+                    .forEach(index -> run.forEachRowId(probes[index], rowId -> matches.add(new long[] {index, rowId})));
+        }
+        assertThat(matches)
+                .allMatch(match -> probes[(int) match[0]] == codes.function.applyAsLong(match[1] - FIRST_ROW_ID));
+        return matches.stream().map(match -> match[1] - FIRST_ROW_ID).sorted().toList();
+    }
+
     @Test
     void findsEveryEntryWhileAnotherThreadReusesThePagesMemory(@TempDir Path directory) throws IOException {
         try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
-                IndexRun run = writeRun(spills, Codes.RANDOM, 0)) {
+                IndexRun run = writeRun(spills, Codes.RANDOM, RunFile.VERSION, 0)) {
             Runnable lookups = () -> {
                 RunProber prober = new RunProber();
                 int batchSize = 50;
@@ -150,9 +143,10 @@ class IndexRunTest {
                     long[] probes = LongStream.range(firstIndex, firstIndex + batchSize)
                             .map(Codes.RANDOM.function)
                             .toArray();
-                    prober.findEntries(
+                    prober.findBoundedEntries(
                             new IndexRun[] {run}, probes, Vectors.createRange(0, batchSize), batchSize, matches);
                     assertThat(matches.getSize()).isEqualTo(batchSize);
+                    matches.sortByKey();
                     for (int index = 0; index < batchSize; index++) {
                         assertThat(matches.getValue(index)).isEqualTo(FIRST_ROW_ID + firstIndex + index);
                     }
@@ -164,15 +158,21 @@ class IndexRunTest {
         }
     }
 
-    private static IndexRun writeRun(SpillDirectory spills, Codes codes, long firstOffset) throws IOException {
-        PairArray entries = new PairArray(1);
+    private static IndexRun writeRun(SpillDirectory spills, Codes codes, int version, long firstOffset)
+            throws IOException {
+        RunEntries entries = new RunEntries(RUN_ROW_COUNT);
         LongStream.range(firstOffset, firstOffset + RUN_ROW_COUNT)
-                .forEach(offset -> entries.addPair(codes.function.applyAsLong(offset), FIRST_ROW_ID + offset));
+                .forEach(offset -> entries.addEntry(codes.function.applyAsLong(offset), FIRST_ROW_ID + offset));
         try (ObjectOutput output = spills.createOutput()) {
-            IndexRunWriter writer =
-                    new IndexRunWriter(output, FIRST_ROW_ID + firstOffset, FIRST_ROW_ID + firstOffset + RUN_ROW_COUNT);
+            IndexRunWriter writer = new IndexRunWriter(
+                    output,
+                    version,
+                    FIRST_ROW_ID + firstOffset,
+                    FIRST_ROW_ID + firstOffset + RUN_ROW_COUNT,
+                    RUN_ROW_COUNT,
+                    RUN_ROW_COUNT);
             writer.writeEntries(entries);
-            writer.finishRun(ObjectEnvelope.BASE_VERSION);
+            writer.finishRun();
             return openRun(output);
         }
     }

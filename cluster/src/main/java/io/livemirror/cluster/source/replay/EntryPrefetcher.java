@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 final class EntryPrefetcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryPrefetcher.class);
     /**
-     * The entries that are decoded but not applied, about 5,000 changes. Decoded, they are several times as large. A task
-     * takes a quarter of them, and holds back the replay of its first entry until its last one is done.
+     * The least bound of the entries that are decoded but not applied, about 5,000 changes. Decoded, they are several times as
+     * large. A task takes a quarter of this, and holds back the replay of its first entry until its last one is done.
      */
     private static final int WINDOW_BYTES = 256 << 10;
 
@@ -88,7 +88,7 @@ final class EntryPrefetcher {
         while (hasProgress
                 && tasks.size() < MAX_TASK_COUNT
                 && requestedIndex < log.getLastIndex()
-                && log.countBytes(appliedIndex, requestedIndex) < WINDOW_BYTES) {
+                && log.countBytes(appliedIndex, requestedIndex) < Math.max(WINDOW_BYTES, group.getWindowBytes() / 2)) {
             hasProgress = requestEntries(store, tail);
         }
         return tasks.isEmpty() ? requestedIndex : tasks.element().previousIndex;
