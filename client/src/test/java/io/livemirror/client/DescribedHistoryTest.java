@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.livemirror.protocol.ingest.IngestMessage.Directory;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class DescribedHistoryTest {
@@ -36,6 +37,20 @@ class DescribedHistoryTest {
     }
 
     private static Directory createDirectory(long catalogVersion, long tablesVersion, String... versionIds) {
-        return new Directory(1, Map.of(), 0, catalogVersion, "cluster", 3, tablesVersion, List.of(versionIds));
+        return new Directory(1, Map.of(), 0, catalogVersion, "cluster", 3, tablesVersion, List.of(versionIds), null);
+    }
+
+    @Test
+    void branchIdsShowAForkWhoseVersionIdsAreForgotten() {
+        DescribedHistory history = DescribedHistory.EMPTY.withDescription(createLateDirectory(Map.of(3L, "a")));
+
+        assertThat(history.isForkedFrom(createLateDirectory(Map.of(3L, "a", 11L, "b"))))
+                .isFalse();
+        assertThat(history.isForkedFrom(createLateDirectory(Map.of(3L, "a", 10L, "b"))))
+                .isTrue();
+    }
+
+    private static Directory createLateDirectory(Map<Long, String> branchIds) {
+        return new Directory(1, Map.of(), 0, 1000, "cluster", 3, 10, List.of("z"), new TreeMap<>(branchIds));
     }
 }

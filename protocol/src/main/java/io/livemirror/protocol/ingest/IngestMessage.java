@@ -6,6 +6,7 @@ import io.livemirror.core.schema.TableSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** A message on the ingest port. A connection starts with one {@link Request}. */
@@ -85,6 +86,7 @@ public sealed interface IngestMessage {
      * @param featureLevel the cluster's feature level, or 0 from release 0.3.0
      * @param tablesVersion a catalog version that has the current tables and sources, or 0 below feature level 3
      * @param versionIds the random ids of the latest catalog versions, newest first, or null below feature level 3
+     * @param branchIds by version, the ids of the versions at which histories can diverge, or null below feature level 3
      */
     record Directory(
             int nodeId,
@@ -94,7 +96,8 @@ public sealed interface IngestMessage {
             @Nullable String incarnationId,
             int featureLevel,
             long tablesVersion,
-            @Nullable List<String> versionIds)
+            @Nullable List<String> versionIds,
+            @Nullable NavigableMap<Long, String> branchIds)
             implements IngestMessage {
         public Directory(
                 int nodeId,
@@ -103,7 +106,7 @@ public sealed interface IngestMessage {
                 long catalogVersion,
                 @Nullable String incarnationId,
                 int featureLevel) {
-            this(nodeId, addresses, sourceId, catalogVersion, incarnationId, featureLevel, 0, null);
+            this(nodeId, addresses, sourceId, catalogVersion, incarnationId, featureLevel, 0, null, null);
         }
     }
 

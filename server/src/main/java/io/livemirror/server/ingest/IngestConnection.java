@@ -318,7 +318,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                 catalog.identity().formatHistoryId(),
                 catalog.features().clusterLevel(),
                 catalog.features().hasLevel3() ? sql.getTablesVersion(catalog) : 0,
-                catalog.features().hasLevel3() ? catalog.identity().listVersionIds() : null);
+                catalog.features().hasLevel3() ? catalog.identity().listVersionIds() : null,
+                catalog.identity().branchIds());
     }
 
     /** Sends a message and leaves closing to the client, because a close with unread batches would reset the connection. */
