@@ -59,6 +59,8 @@ def main() -> tuple[bool, str]:
         require(cluster.processes[3].poll() is None, (cluster.directory / "node-3.log").read_text().splitlines()[-1])
         require(cluster.run_admin(1, "recover"), "the second admin recover failed")
         cluster.execute_sql(1, "CREATE SOURCE writer")
+        if "--conflict" in sys.argv and not IS_CONTROL:
+            cluster.execute_sql(1, "ALTER TABLE late SET SOURCE writer MIGRATED AT SEQUENCE 1")
         timestamp = get_micros()
         cluster.open_ingest("writer").send(encode_transaction(1, timestamp, [create_insert("late", id=7)]) + encode_heartbeat(timestamp))
         query = "SELECT id, has_table_privilege('reader', 'late_view', 'SELECT'), has_table_privilege('other', 'late_view', 'SELECT') FROM late_view"

@@ -215,6 +215,7 @@ final class NodeMetrics {
         addGauge("storage.memory.bytes", description, Tags.of("use", "write_buffers"), usage.writeBufferBytes());
         addGauge("storage.memory.bytes", description, Tags.of("use", "primary_index"), usage.primaryIndexBytes());
         addGauge("storage.memory.bytes", description, Tags.of("use", "history"), usage.historyBytes());
+        addGauge("storage.memory.bytes", description, Tags.of("use", "spill_cache"), usage.spillCacheBytes());
         BufferPool pool = storage.getBufferPool();
         for (BufferPool.Region region : BufferPool.Region.values()) {
             addGauge(

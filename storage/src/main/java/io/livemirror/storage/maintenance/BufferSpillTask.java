@@ -1,8 +1,11 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.rowgroup.FileData;
+import io.livemirror.storage.rowgroup.FlushedBuffer;
+import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowReader;
 import io.livemirror.storage.rowgroup.RowSelection;
@@ -13,28 +16,28 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Moves a replaced write buffer, which only old pins still read, to a local file with the same row indexes. */
+/** Replaces a write buffer that only old pins still read with a {@link FlushedBuffer}, or else with a local file. */
 final class BufferSpillTask implements Task {
     private final SourceContext context;
     private final RowGroup group;
-    private @Nullable FileData file;
+    private final @Nullable RowGroup successor;
+    private @Nullable RowData file;
 
-    BufferSpillTask(SourceContext context, RowGroup group) {
+    /** The job's pin keeps {@code successor}, which is current. */
+    BufferSpillTask(SourceContext context, RowGroup group, @Nullable RowGroup successor) {
         this.context = context;
         this.group = group;
+        this.successor = successor;
         group.setReserved(true);
-    }
-
-    /** A buffer is empty if its table became unreadable during its first batch. */
-    static boolean canSpill(RowGroup group) {
-        return group.isInMemory() && group.getEndRowIndex() > 0;
     }
 
     /** Spills the {@code buffers} of a closed store, which has no replay thread, because its successor needs their memory. */
     static void spillAfterClose(SourceContext context, List<RowGroup> buffers) {
         for (RowGroup buffer : buffers) {
             try (RowReader reader = buffer.tryOpenData()) {
-                FileData copy = reader == null ? null : writeCopy(context, buffer, reader);
+                FileData copy = reader == null
+                        ? null
+                        : writeCopy(context, buffer, reader, Vectors.createRange(0, buffer.getEndRowIndex()));
                 if (copy != null && !context.snapshots().getRetiredParts().tryReplaceData(buffer, copy)) {
                     copy.releaseReference();
                 }
@@ -49,10 +52,12 @@ final class BufferSpillTask implements Task {
         }
     }
 
-    private static FileData writeCopy(SourceContext context, RowGroup buffer, RowReader reader) throws IOException {
-        RowSelection rows =
-                new RowSelection(reader, buffer.getRowIds(), Vectors.createRange(0, buffer.getEndRowIndex()));
+    private static FileData writeCopy(SourceContext context, RowGroup buffer, RowReader reader, int[] rowIndexes)
+            throws IOException {
+        RowSelection rows = new RowSelection(reader, buffer.getRowIds(), rowIndexes);
         try (ObjectOutput output = context.objects().createOutput()) {
+            output.setSpillKind("pinned");
+            output.setSpillCache(context.budget().getSpillCache());
             // The file lasts only as long as a pin, and memory is waiting for it, so it is not compressed.
             FileData.writeFile(output, ((WriteBuffer) reader).getSchema(), null, List.of(rows));
             return FileData.openLocally(
@@ -63,7 +68,20 @@ final class BufferSpillTask implements Task {
     @Override
     public void prepare() throws IOException {
         try (RowReader reader = group.openData()) {
-            file = writeCopy(context, group, reader);
+            file = successor == null ? null : tryShareRows(reader, successor);
+            if (file == null) {
+                file = writeCopy(context, group, reader, Vectors.createRange(0, group.getEndRowIndex()));
+            }
+        }
+    }
+
+    /** Returns null if the row ids of {@code base} are unreadable. */
+    private @Nullable RowData tryShareRows(RowReader reader, RowGroup base) throws IOException {
+        try {
+            return new FlushedBuffer(
+                    group, (WriteBuffer) reader, base, rowIndexes -> writeCopy(context, group, reader, rowIndexes));
+        } catch (LivemirrorException _) {
+            return null;
         }
     }
 

@@ -141,6 +141,7 @@ public final class FileWriteTask extends RowGroupReplacement {
                 return;
             }
             if (term == null) {
+                output.setSpillKind("flush");
                 FileData file = FileData.openLocally(objects, output, "spill of sourceId=" + context.sourceId());
                 consumer.accept(RowGroup.createForFile(file, firstRowId, endRowId, null));
             } else {

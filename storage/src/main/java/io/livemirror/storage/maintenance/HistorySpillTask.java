@@ -41,6 +41,8 @@ public final class HistorySpillTask implements Task {
     @Override
     public void prepare() throws IOException {
         try (ObjectOutput output = context.objects().createOutput()) {
+            output.setSpillKind("history");
+            output.setSpillCache(context.budget().getSpillCache());
             ranges = HistoryFile.writeChunks(chunks, output, "spilled history of sourceId=" + context.sourceId());
         }
     }

@@ -46,8 +46,6 @@ public final class MaintenanceScheduler {
     /** How far below the horizon changes are kept for the first, long scan of a cached aggregate. */
     private static final long MAX_RETENTION_MICROS = TimeUnit.SECONDS.toMicros(60);
 
-    /** Most pins end sooner than this, so their write buffers are not worth spilling while memory is plentiful. */
-    private static final long PINNED_BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(15);
     /** A source spills its history only if it has this fraction of the node's, so that idle ones write no tiny files. */
     private static final int MIN_HISTORY_SHARE_DIVISOR = 256;
 
@@ -60,7 +58,7 @@ public final class MaintenanceScheduler {
 
     private final SequencedSet<TableEntry> dueEntries = new LinkedHashSet<>();
     private final JobSlot historySpillSlot;
-    private final JobSlot bufferSpillSlot;
+    private final PinnedBufferReleaser pinnedBuffers;
 
     private long checkpointTimestamp = Long.MAX_VALUE;
     private long lastRoundNanos;
@@ -122,7 +120,7 @@ public final class MaintenanceScheduler {
         this.tables = tables;
         source = context.source();
         historySpillSlot = new JobSlot(context, this::requestRound);
-        bufferSpillSlot = new JobSlot(context, this::startBufferSpill);
+        pinnedBuffers = new PinnedBufferReleaser(context, tables);
 
         lastRoundNanos = source.clock().getMonotonicNanos();
         lastBufferRoundNanos = lastRoundNanos;
@@ -198,6 +196,7 @@ public final class MaintenanceScheduler {
 
     private void startRound(long nowNanos) {
         roundCount++;
+        source.budget().getSpillCache().startEviction(nowNanos);
         sharedPins = null;
         context.jobs().startBatch();
         tables.drainChangedTables(this::recordChange);
@@ -220,7 +219,7 @@ public final class MaintenanceScheduler {
         if (!retiredGroups.isEmpty()) {
             historyBytes +=
                     new HistoryCollector(source, source.snapshots().capturePins()).collectRetiredGroups(retiredGroups);
-            startBufferSpill();
+            pinnedBuffers.startJobs();
         }
 
         accountRetiredGroups(retiredGroups);
@@ -311,26 +310,6 @@ public final class MaintenanceScheduler {
         }
     }
 
-    private void startBufferSpill() {
-        long nowNanos = source.clock().getMonotonicNanos();
-        if (!bufferSpillSlot.isReady(nowNanos)) {
-            return;
-        }
-        long retentionNanos = switch (source.budget().getPressure()) {
-            case LOW -> PINNED_BUFFER_RETENTION_NANOS;
-            case MEDIUM -> PINNED_BUFFER_RETENTION_NANOS / 5;
-            case HIGH, EXHAUSTED -> PINNED_BUFFER_RETENTION_NANOS / 50;
-        };
-        for (RetiredGroup retired : source.snapshots().getRetiredParts().listGroups()) {
-            if (BufferSpillTask.canSpill(retired.group())
-                    && !retired.group().isReserved()
-                    && nowNanos - retired.retiredNanos() >= retentionNanos) {
-                bufferSpillSlot.submitTask(new BufferSpillTask(source, retired.group()));
-                return;
-            }
-        }
-    }
-
     private void accountHistory(long heapBytes) {
         source.budget().getHistoryAccount().addHeapBytes(heapBytes - accountedHistoryBytes);
         accountedHistoryBytes = heapBytes;
@@ -352,13 +331,6 @@ public final class MaintenanceScheduler {
     public void close() {
         accountRetiredGroups(List.of());
         accountHistory(0);
-        List<RetiredGroup> buffers = source.snapshots().getRetiredParts().listGroups().stream()
-                .filter(retired -> BufferSpillTask.canSpill(retired.group()))
-                .toList();
-        if (source.snapshots().sumQueryPinnedBytes(buffers) > 0) {
-            context.jobs()
-                    .runInBackground(() -> BufferSpillTask.spillAfterClose(
-                            source, buffers.stream().map(RetiredGroup::group).toList()));
-        }
+        pinnedBuffers.close();
     }
 }

@@ -23,6 +23,7 @@ public final class MemoryBudget implements AutoCloseable {
     /** Above this multiple of their limits, write buffers pause even the stores that have none. */
     private static final double MAX_OVERRUN_FRACTION = 1.25;
 
+    private static final int SPILL_CACHE_DIVISOR = 3;
     private static final double MEDIUM_FRACTION = 0.65;
     private static final double HIGH_FRACTION = 0.85;
 
@@ -43,6 +44,8 @@ public final class MemoryBudget implements AutoCloseable {
     private final MemoryAccount historyAccount;
     private final MemoryAccount recordAccount;
     private final MemoryAccount retiredAccount;
+    private final MemoryAccount spillAccount;
+    private final SpillCache spillCache;
     private volatile LongSupplier nativeLimit;
 
     /** How much of the budget is in use. Each level adds to the responses of the previous one. */
@@ -83,6 +86,8 @@ public final class MemoryBudget implements AutoCloseable {
         historyAccount = new MemoryAccount(pages);
         recordAccount = new MemoryAccount(pages);
         retiredAccount = new MemoryAccount(pages);
+        spillAccount = new MemoryAccount(pages);
+        spillCache = new SpillCache(spillAccount, this::computeSpillCacheBytes, background);
         retiredLimitBytes = Math.min(2 * limitBytes, Runtime.getRuntime().maxMemory()) / RETIRED_LIMIT_DIVISOR;
         symbols = new SymbolBudget(retiredLimitBytes / SYMBOL_LIMIT_DIVISOR);
         bufferPool = new BufferPool(maxNativeBytes, this::computeBufferPoolBytes);
@@ -120,6 +125,17 @@ public final class MemoryBudget implements AutoCloseable {
     /** Counts the bitmaps and objects of the replaced row groups that queries keep. */
     public MemoryAccount getRetiredAccount() {
         return retiredAccount;
+    }
+
+    public SpillCache getSpillCache() {
+        return spillCache;
+    }
+
+    /** The cache borrows from the budget of write buffers and hash tables, and does not count as pressure. */
+    private long computeSpillCacheBytes() {
+        return Math.min(
+                limitBytes / SPILL_CACHE_DIVISOR,
+                (long) (ACCOUNTED_SHARE * limitBytes) - getBufferBytes() - indexAccount.getUsedBytes());
     }
 
     public boolean isRetiredOverLimit() {
@@ -203,7 +219,10 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     private long getReplayBytes() {
-        return bufferAccount.getUsedBytes() + indexAccount.getUsedBytes() + pages.getFreeBytes();
+        return bufferAccount.getUsedBytes()
+                + indexAccount.getUsedBytes()
+                + spillAccount.getUsedBytes()
+                + pages.getFreeBytes();
     }
 
     /** The buffer pool has the memory that write buffers and hash tables do not use. */
@@ -235,7 +254,11 @@ public final class MemoryBudget implements AutoCloseable {
 
     public MemoryUsage getUsage() {
         return new MemoryUsage(
-                limitBytes, getBufferBytes(), indexAccount.getUsedBytes(), historyAccount.getUsedBytes());
+                limitBytes,
+                getBufferBytes(),
+                indexAccount.getUsedBytes(),
+                historyAccount.getUsedBytes(),
+                spillAccount.getUsedBytes());
     }
 
     @Override

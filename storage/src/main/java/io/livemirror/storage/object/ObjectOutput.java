@@ -9,6 +9,7 @@ import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.io.WriteCounters;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
+import io.livemirror.storage.memory.SpillCache;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -32,6 +33,8 @@ public final class ObjectOutput extends OutputStream {
     private long bufferedBytes;
     private long checksummedBytes;
     private boolean isFileRetained;
+    private @Nullable SpillCache spillCache;
+    private String spillKind = "spill";
 
     ObjectOutput(SpillDirectory directory, Disk disk, DiskSpace.Use use, Path path) {
         this.use = use;
@@ -95,13 +98,37 @@ public final class ObjectOutput extends OutputStream {
         write(ObjectEnvelope.createTrailer((int) contentChecksum.getValue(), version));
     }
 
+    /** Makes {@link WriteCounters} count a local file under {@code spill_} and {@code content}. */
+    public void setSpillKind(String content) {
+        spillKind = "spill_" + content;
+    }
+
+    /** Lets {@link #openLocalFile} delay the write, for a file that is likely to be closed soon. */
+    public void setSpillCache(SpillCache cache) {
+        spillCache = cache;
+    }
+
     /** Keeps the content in a local file, which is deleted when the result is closed. */
     public ReadableFile openLocalFile() throws IOException {
+        ReadableFile cached = spillCache == null || file != null
+                ? null
+                : spillCache.tryAddFile(buffer.asSlice(0, bufferedBytes), this::writeLocalCopy);
+        if (cached != null) {
+            return cached;
+        }
         flushBuffer(true);
         ReadableFile opened = disk.openTemporaryFile(path);
         isFileRetained = true;
-        WriteCounters.addBytes("spill", flushedBytes);
+        WriteCounters.addBytes(spillKind, flushedBytes);
         return opened;
+    }
+
+    private ReadableFile writeLocalCopy(MemorySegment content) throws IOException {
+        try (ObjectOutput copy = directory.createOutput(use)) {
+            copy.spillKind = spillKind;
+            copy.writeSegment(content);
+            return copy.openLocalFile();
+        }
     }
 
     interface ContentConsumer {

@@ -12,7 +12,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a row group. The row group and each open reader hold one reference. */
-public abstract sealed class RowData extends ReferenceCounted permits WriteBuffer, FileData {
+public abstract sealed class RowData extends ReferenceCounted permits WriteBuffer, FileData, FlushedBuffer {
     /** The total of the length bounds of a row's short columns is at most this. */
     private static final int MAX_SHORT_VALUE_BYTES = 16 << 10;
 

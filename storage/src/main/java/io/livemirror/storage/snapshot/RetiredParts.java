@@ -1,6 +1,7 @@
 package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.index.IndexRun;
+import io.livemirror.storage.rowgroup.FlushedBuffer;
 import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import java.util.List;
@@ -19,12 +20,12 @@ public final class RetiredParts {
     private final Queue<RetiredRun> runs = new ConcurrentLinkedQueue<>();
 
     /** A row group that versions before {@code endVersionNumber} include. */
-    public record RetiredGroup(RowGroup group, long endVersionNumber, long retiredNanos) {}
+    public record RetiredGroup(int tableId, RowGroup group, long endVersionNumber, long retiredNanos) {}
 
     private record RetiredRun(IndexRun run, long endVersionNumber) {}
 
-    public synchronized void retireGroup(RowGroup group, long endVersionNumber, long nowNanos) {
-        groups.add(new RetiredGroup(group, endVersionNumber, nowNanos));
+    public synchronized void retireGroup(int tableId, RowGroup group, long endVersionNumber, long nowNanos) {
+        groups.add(new RetiredGroup(tableId, group, endVersionNumber, nowNanos));
     }
 
     public synchronized void retireRun(IndexRun run, long endVersionNumber) {
@@ -84,6 +85,11 @@ public final class RetiredParts {
             if (retired.group.getFirstVersionNumber() <= versionNumber && versionNumber < retired.endVersionNumber) {
                 RowData data = retired.group.getData();
                 bytesByPart.put(data, data.getByteSize());
+                if (data instanceof FlushedBuffer buffer
+                        && buffer.getSuccessor().isRetired()) {
+                    RowData file = buffer.getSuccessor().getData();
+                    bytesByPart.put(file, file.getByteSize());
+                }
             }
         }
         for (RetiredRun retired : runs) {

@@ -330,7 +330,7 @@ public final class TableStore {
 
             context.snapshots()
                     .getRetiredParts()
-                    .retireGroup(group, versionNumber, context.clock().getMonotonicNanos());
+                    .retireGroup(id, group, versionNumber, context.clock().getMonotonicNanos());
         }
     }
 
@@ -567,7 +567,7 @@ public final class TableStore {
         recentKeys.close();
         long nowNanos = context.clock().getMonotonicNanos();
         for (RowGroup group : groups) {
-            context.snapshots().getRetiredParts().retireGroup(group, endVersionNumber, nowNanos);
+            context.snapshots().getRetiredParts().retireGroup(id, group, endVersionNumber, nowNanos);
         }
         for (IndexRun run : version.runs()) {
             context.snapshots().getRetiredParts().retireRun(run, endVersionNumber);

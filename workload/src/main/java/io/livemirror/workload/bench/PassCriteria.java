@@ -172,7 +172,10 @@ record PassCriteria(TimeWindow window, Report report) {
 
     private void reportStorageBytes(ResourceMonitor monitor, double changeRate) {
         Map<String, Double> ratesByKind = monitor.computeRatesByLabel(window, ResourceSample.STORAGE_BYTES);
-        ratesByKind.remove(ResourceSample.SPILL_KIND);
+        Map<String, Double> spillRatesByKind = new TreeMap<>(ratesByKind);
+        spillRatesByKind.keySet().removeIf(kind -> !kind.startsWith(ResourceSample.SPILL_KIND));
+        ratesByKind.keySet().removeAll(spillRatesByKind.keySet());
+        report.putQuotients("spill_bytes_per_change_by_kind", spillRatesByKind, changeRate);
         report.putQuotients("object_bytes_per_change_by_kind", ratesByKind, changeRate);
         report.putFigure("object_bytes_per_change", sumValues(ratesByKind) / changeRate);
         report.putFigure(

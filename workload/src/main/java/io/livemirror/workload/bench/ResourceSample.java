@@ -48,7 +48,13 @@ record ResourceSample(
     }
 
     double getSpillBytes() {
-        return getCounter(STORAGE_BYTES, SPILL_KIND);
+        Map<String, Double> bytesByKind = labeledCounters.get(STORAGE_BYTES);
+        return bytesByKind == null
+                ? Double.NaN
+                : bytesByKind.entrySet().stream()
+                        .filter(entry -> entry.getKey().startsWith(SPILL_KIND))
+                        .mapToDouble(Map.Entry::getValue)
+                        .sum();
     }
 
     /**
