@@ -41,7 +41,10 @@ class FailoverTest {
         cluster.sendIntervalNanos = 4 * Scheduler.MILLISECOND;
         sender = cluster.addSender();
         cluster.moveSource(sender.sourceId, List.of(1, 2, 3));
-        cluster.waitUntil("the source has a leader", cluster::isSettled);
+        // Node 2 can win the first election if it loads the catalog first.
+        cluster.waitUntil(
+                "node 1 leads",
+                () -> cluster.isSettled() && cluster.getNode(1).equals(cluster.findLeader(sender.sourceId)));
         scheduler.runFor(1500 * Scheduler.MILLISECOND);
         leader = cluster.getNode(1);
         servingFollower = cluster.getNode(2);
@@ -85,13 +88,14 @@ class FailoverTest {
 
     @Test
     void repeatedStallsOfAServingReplicaAddNoLag() {
+        int expectedEpochCount = sender.client.epochCount;
         for (int stallCount = 0; stallCount < 6; stallCount++) {
             SimulatedProcess process = (stallCount % 2 == 0 ? leader : servingFollower).process;
             process.pause();
             scheduler.schedule(200 * Scheduler.MILLISECOND, process::resume);
             assertThat(measureMaximumLagMillis()).isLessThan(50);
         }
-        assertThat(sender.client.epochCount).isOne();
+        assertThat(sender.client.epochCount).isEqualTo(expectedEpochCount);
     }
 
     @Test
