@@ -75,6 +75,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The demo and short commands on few cores](decisions/small-machines.md)
 - [Leases and catalog versions](decisions/snapshot-leases.md)
 - [A node that is behind must not spill](decisions/spills-while-behind.md)
+- [A node that is behind must not spill](decisions/spills-while-behind.md)
 - [Sort](decisions/sort.md)
 - [Proving a PostgreSQL source's history](decisions/source-history.md)
 - [Storing and sending passwords](decisions/source-secrets.md)
