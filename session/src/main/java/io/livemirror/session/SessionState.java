@@ -42,7 +42,7 @@ final class SessionState {
         this.sessionRoleId = role.id();
         this.memory = new SessionMemory(service, activity);
         this.objects = new SessionObjects(memory);
-        this.transaction = new Transaction(service, settings, objects, this::sendWarning);
+        this.transaction = new Transaction(service, settings, objects, activity, this::sendWarning);
         role.settings().forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
         initialSettings.forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
         getCurrentRole();

@@ -49,6 +49,7 @@ final class Transaction {
     private final SqlService service;
     private final SessionSettings settings;
     private final SessionObjects objects;
+    private final IndexBuildWait indexBuilds;
     private final BiConsumer<SqlState, String> warnings;
     /** The first element is the start of the transaction, and has the empty name. */
     private final List<Savepoint> savepoints = new ArrayList<>();
@@ -70,7 +71,9 @@ final class Transaction {
             SqlService service,
             SessionSettings settings,
             SessionObjects objects,
+            SessionActivity activity,
             BiConsumer<SqlState, String> warnings) {
+        this.indexBuilds = new IndexBuildWait(service, activity);
         this.service = service;
         this.tables = new SessionTables(service.environment);
         this.settings = settings;
@@ -234,6 +237,7 @@ final class Transaction {
                     message -> warnings.accept(SqlState.WARNING, message));
             listener.onDefinitionsCommitted(committed.changes());
             committed.requireRevocations(service);
+            indexBuilds.waitForIndexes(committed, message -> warnings.accept(SqlState.WARNING, message));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.storage;
 
+import io.livemirror.core.encoding.BytesBounds;
 import io.livemirror.core.encoding.EncodedColumn;
 import org.jspecify.annotations.Nullable;
 
@@ -18,4 +19,9 @@ public interface RowGroupReader extends AutoCloseable {
     /** Must be called exactly once. */
     @Override
     void close();
+
+    /** Returns the bounds of a stored column of byte strings. The first call for a file can read the whole column. */
+    default BytesBounds getBytesBounds(int columnId) {
+        return BytesBounds.NONE;
+    }
 }

@@ -25,6 +25,11 @@ public interface RowGroupView {
         return fromRow;
     }
 
+    /** Returns the number of leading rows of which an index has left only a few visible. */
+    default int getIndexedRowCount() {
+        return 0;
+    }
+
     /** Returns the ids of the ascending {@code rowIndexes}. They ascend too, and stay the same when the rows move to another file. */
     default long[] getRowIds(int[] rowIndexes) {
         return Arrays.stream(rowIndexes).asLongStream().toArray();

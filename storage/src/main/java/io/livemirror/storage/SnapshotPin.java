@@ -1,5 +1,6 @@
 package io.livemirror.storage;
 
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.vector.Batch;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -30,12 +31,21 @@ public interface SnapshotPin extends AutoCloseable {
     List<RowGroupView> getRowGroups(int tableId);
 
     /**
-     * Like {@link #getRowGroups}, but omits the row groups that the primary index proves to hold none of {@code keys}.
+     * Like {@link #getRowGroups}, but omits the rows that the primary index proves to have none of {@code keys}.
      * The caller still filters the rows.
      *
      * @param keys the key columns in key order and in their stored representation, without nulls
      */
     List<RowGroupView> findRowGroups(int tableId, Batch keys);
+
+    /**
+     * Like {@link #findRowGroups}, by a secondary index. Returns null if none leaves few rows.
+     *
+     * @param conditions by column id
+     */
+    default @Nullable List<RowGroupView> findIndexedRows(TableSchema table, Map<Integer, ColumnCondition> conditions) {
+        return null;
+    }
 
     /** Returns a table by row id, or null if the source has never written it. */
     @Nullable

@@ -192,4 +192,17 @@ public interface SourceStore extends AutoCloseable {
     /** Stops background work. Open pins stay readable until they are closed. */
     @Override
     void close();
+
+    /**
+     * Brings the secondary indexes closer to the newest rows, discards those that are not among {@code indexes}, and returns how many
+     * exist. One thread at a time calls it, which need not be the replay thread.
+     */
+    default int maintainIndexes(List<IndexedColumns> indexes, IndexResources resources) {
+        return 0;
+    }
+
+    /** Thread-safe. */
+    default IndexProgress getIndexProgress(IndexedColumns index) {
+        return IndexProgress.UNSTARTED;
+    }
 }

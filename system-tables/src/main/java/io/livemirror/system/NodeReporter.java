@@ -1,5 +1,6 @@
 package io.livemirror.system;
 
+import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.core.memory.ResidentMemory;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.system.StatusMessage.NodeHealth;
@@ -8,6 +9,7 @@ import io.livemirror.system.StatusMessage.Request;
 import io.livemirror.system.StatusMessage.Topic;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +28,12 @@ public final class NodeReporter {
         Topic topic = request.topic();
 
         return new Report(
-                topic == Topic.NODE ? measureHealth() : null,
+                topic == Topic.NODE || topic == Topic.INDEXES ? measureHealth() : null,
                 topic == Topic.STORES ? listTables(request) : Map.of(),
                 topic == Topic.STORES ? environment.connectors().listLocalStatuses() : List.of(),
                 topic == Topic.SESSIONS ? sessions.listSessions() : List.of(),
                 topic == Topic.PINS ? environment.gateway().listPins() : List.of(),
+                topic == Topic.INDEXES ? listIndexes() : null,
                 request.signal() == null ? null : sessions.applySignal(request.signal()),
                 topic == Topic.HISTORY ? readHistory(request.segment()) : null);
     }
@@ -47,6 +50,19 @@ public final class NodeReporter {
                 environment.resources().stores().getStores(),
                 environment.catalogService().getCatalog().tables().keySet(),
                 request);
+    }
+
+    private List<StatusMessage.IndexReport> listIndexes() {
+        Catalog catalog = environment.catalogService().getCatalog();
+        List<StatusMessage.IndexReport> reports = new ArrayList<>();
+        environment
+                .resources()
+                .stores()
+                .getStores()
+                .forEach((sourceId, store) -> catalog.indexes()
+                        .forEach(index -> reports.add(new StatusMessage.IndexReport(
+                                index, sourceId, store.getIndexProgress(index.resolveColumns(catalog))))));
+        return reports;
     }
 
     private NodeHealth measureHealth() {

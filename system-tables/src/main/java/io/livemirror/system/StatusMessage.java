@@ -1,7 +1,9 @@
 package io.livemirror.system;
 
+import io.livemirror.cluster.catalog.SecondaryIndex;
 import io.livemirror.cluster.connector.ConnectorStatus;
 import io.livemirror.cluster.source.pin.PinStatus;
+import io.livemirror.storage.IndexProgress;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.memory.MemoryUsage;
 import java.util.List;
@@ -18,6 +20,8 @@ record StatusMessage(
         SESSIONS,
         PINS,
         SIGNAL,
+        /** Only at feature level 3. */
+        INDEXES,
         /** Needs feature level 3. */
         HISTORY
     }
@@ -47,8 +51,12 @@ record StatusMessage(
             List<ConnectorStatus> connectors,
             List<SessionStatus> sessions,
             List<PinStatus> pins,
+            @Nullable List<IndexReport> indexes,
             SessionSignal.@Nullable Result signalResult,
             @Nullable HistoryReport history) {}
+
+    /** One replica's part of a secondary index. */
+    record IndexReport(SecondaryIndex index, int sourceId, IndexProgress progress) {}
 
     /** A node's process. {@code anonymousMemoryBytes} is null where the operating system does not report it. */
     record NodeHealth(

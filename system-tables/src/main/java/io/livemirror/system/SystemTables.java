@@ -63,6 +63,7 @@ public final class SystemTables {
             case "system.grants" -> GrantRows.listGrants(catalog);
             case "system.reference_tables" -> listReferenceTables(catalog);
             case "system.snapshots" -> listSnapshots(catalog);
+            case "system.indexes" -> new IndexStatuses(exchange).listRows(catalog, role);
             case "system.pins" -> listPins(catalog);
             case "system.queries" ->
                 streamSessions()

@@ -37,7 +37,15 @@ class SourceRowsTest {
             TableStatistics table = new TableStatistics(tableId, state, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of());
             reports.put(
                     reports.size() + 1,
-                    new Report(null, Map.of(source.id(), List.of(table)), List.of(), List.of(), List.of(), null, null));
+                    new Report(
+                            null,
+                            Map.of(source.id(), List.of(table)),
+                            List.of(),
+                            List.of(),
+                            List.of(),
+                            null,
+                            null,
+                            null));
         }
         SourceStatus status = new SourceStatus(source.id(), 2, 1, 1, 0, 0, 0, 0, true, false, null, Map.of());
         assertThat(new SourceRows(editor.getCatalog(), reports).getState(source, status, false))

@@ -2,6 +2,7 @@ package io.livemirror.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.schema.TableSchema;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -117,6 +118,17 @@ public record Catalog(
                         .filter(index -> index.tableId() == tableId)
                         .map(index -> new WritableTable.Index(index.name(), index.columnIds(), false))
                         .toList();
+    }
+
+    /** Returns the first column of each index of a mirrored table. */
+    public List<Integer> listIndexedColumnIds(int tableId) {
+        List<Integer> columnIds = new ArrayList<>();
+        for (SecondaryIndex index : indexes) {
+            if (index.tableId() == tableId) {
+                columnIds.add(index.columnIds().getFirst());
+            }
+        }
+        return columnIds;
     }
 
     public Workspaces getWorkspaces() {

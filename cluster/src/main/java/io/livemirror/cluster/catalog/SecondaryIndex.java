@@ -2,8 +2,10 @@ package io.livemirror.cluster.catalog;
 
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.storage.IndexedColumns;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 public record SecondaryIndex(String name, int tableId, List<Integer> columnIds) {
     public SecondaryIndex {
         columnIds = List.copyOf(columnIds);
+    }
+
+    public IndexedColumns resolveColumns(Catalog catalog) {
+        return new IndexedColumns(Objects.requireNonNull(catalog.findTableSchema(tableId)), columnIds);
     }
 
     /**

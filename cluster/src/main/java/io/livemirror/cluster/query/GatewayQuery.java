@@ -23,6 +23,7 @@ import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.scan.KeyLookups;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.List;
 import java.util.Objects;
@@ -243,7 +244,16 @@ final class GatewayQuery {
         }
         permit = admission.requestPermit(
                 services.costs.predictCostNanos(
-                        request.plan(), request.isAggregateCacheEnabled(), request.estimatedRowCounts()),
+                        request.plan(),
+                        request.isAggregateCacheEnabled(),
+                        scan -> KeyLookups.isLookup(
+                                        scan,
+                                        request.catalog()
+                                                .listIndexedColumnIds(
+                                                        scan.table().id()))
+                                ? 0
+                                : request.estimatedRowCounts()
+                                        .applyAsLong(scan.table().id())),
                 task::getCostNanos,
                 task::signalWaiters);
         boolean mustWait = !permit.isGranted();
@@ -281,7 +291,13 @@ final class GatewayQuery {
             result.setSnapshotTimestamp(snapshot.getTimestampMicros());
             ReplicaChooser replicas = new ReplicaChooser(node, services.remoteFragments, snapshot, task);
             query = new GatherExecution.Query(
-                    node, services.remoteFragments, snapshot, replicas, runtime, request.estimatedRowCounts());
+                    node,
+                    services.remoteFragments,
+                    snapshot,
+                    replicas,
+                    runtime,
+                    request.estimatedRowCounts(),
+                    services.costs.isCheap(request.plan(), request.isAggregateCacheEnabled()));
         }
         List<DataType> types = PlanNodes.getOutputTypes(request.plan());
         PlanExecutor.executePlan(
@@ -328,6 +344,11 @@ final class GatewayQuery {
         @Override
         public List<Batch> readVirtualTable(String qualifiedName) {
             return request.virtualTables().apply(qualifiedName);
+        }
+
+        @Override
+        public List<Integer> listIndexedColumnIds(int tableId) {
+            return request.catalog().listIndexedColumnIds(tableId);
         }
 
         @Override

@@ -19,7 +19,7 @@ import io.livemirror.execution.operator.StreamingSink;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.execution.scan.TableScans;
+import io.livemirror.execution.scan.KeyLookups;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -83,14 +83,15 @@ final class GatherExecution {
     private final MemoryReservation requestMemory;
     private @Nullable FragmentRequest encodedRequest;
 
-    /** What a {@link GatherExecution} takes from its query. */
+    /** What a {@link GatherExecution} takes from its query. It {@code isCheap} if its last runs took under a millisecond. */
     record Query(
             QueryNode node,
             RemoteFragments remoteFragments,
             QuerySnapshot snapshot,
             ReplicaChooser replicas,
             QueryRuntime runtime,
-            IntToLongFunction estimatedRowCounts) {}
+            IntToLongFunction estimatedRowCounts,
+            boolean isCheap) {}
 
     private record LocalPart(
             List<SourceDefinition> sources, FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
@@ -139,7 +140,9 @@ final class GatherExecution {
         sinks = new SinkPool(sinkFactory);
         requestMemory = node.memory().createReservation();
         isStage = PlanNodes.hasExchange(fragment.plan());
-        isSmall = !isStage && fragment.broadcasts().isEmpty() && hasOnlySmallScans(fragment.plan(), query);
+        isSmall = !isStage
+                && (query.isCheap || fragment.broadcasts().isEmpty())
+                && hasOnlySmallScans(fragment.plan(), query, false);
 
         if (isSmall) {
             runtime.task().markSmallInput();
@@ -147,7 +150,8 @@ final class GatherExecution {
         group = remoteFragments.createGroup(runtime.task(), isSmall);
     }
 
-    private static boolean hasOnlySmallScans(PlanNode plan, Query query) {
+    /** An aggregate can be cheap because it is cached on its usual replicas, or match many rows of an index. */
+    private static boolean hasOnlySmallScans(PlanNode plan, Query query, boolean isAggregated) {
         if (plan instanceof PlanNode.TableScan scan) {
             long rowCount = query.estimatedRowCounts.applyAsLong(scan.table().id());
             // An estimate of 0 can also mean that there are no statistics yet.
@@ -155,9 +159,18 @@ final class GatherExecution {
                             && rowCount
                                     <= (long) MAX_SMALL_ROW_COUNT
                                             * query.snapshot.getSources().size())
-                    || TableScans.isKeyLookup(scan);
+                    || KeyLookups.isLookup(
+                            scan,
+                            isAggregated
+                                    ? List.of()
+                                    : query.node
+                                            .catalogs()
+                                            .getCatalog()
+                                            .listIndexedColumnIds(scan.table().id()))
+                    || (query.isCheap && !isAggregated);
         }
-        return PlanNodes.getInputs(plan).stream().allMatch(input -> hasOnlySmallScans(input, query));
+        return PlanNodes.getInputs(plan).stream()
+                .allMatch(input -> hasOnlySmallScans(input, query, isAggregated || plan instanceof PlanNode.Aggregate));
     }
 
     private List<SourceDefinition> listSources() {

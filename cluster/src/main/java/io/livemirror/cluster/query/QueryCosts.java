@@ -2,10 +2,10 @@ package io.livemirror.cluster.query;
 
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
-import io.livemirror.execution.scan.TableScans;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The CPU time that recent plans took on their busiest node, by which their next runs are admitted. Thread-safe. */
@@ -13,6 +13,7 @@ final class QueryCosts {
     private static final int SLOT_COUNT = 4096;
     private static final long ESTIMATED_NANOS_PER_ROW = 2;
     private static final long MAX_SMALL_ROW_COUNT = 1_000_000;
+    private static final long MAX_CHEAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** Indexed by the plan's identity hash, so that no plan stays reachable. A collision only misjudges one run. */
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
@@ -24,7 +25,7 @@ final class QueryCosts {
      * plan that reads few rows keeps its lowest cost. Its slow runs are due to a cold or busy node, and would put it in a queue
      * of scans, where it could not correct the prediction.
      */
-    long predictCostNanos(PlanNode plan, boolean usesCache, IntToLongFunction estimatedRowCounts) {
+    long predictCostNanos(PlanNode plan, boolean usesCache, ToLongFunction<PlanNode.TableScan> estimatedRowCounts) {
         Entry entry = findEntry(hashPlan(plan, usesCache));
         long rowCount = countScannedRows(plan, estimatedRowCounts);
         if (entry == null) {
@@ -33,14 +34,19 @@ final class QueryCosts {
         return rowCount <= MAX_SMALL_ROW_COUNT ? entry.lowestNanos : Math.min(entry.lastNanos, entry.previousNanos);
     }
 
-    private static long countScannedRows(PlanNode plan, IntToLongFunction estimatedRowCounts) {
+    private static long countScannedRows(PlanNode plan, ToLongFunction<PlanNode.TableScan> estimatedRowCounts) {
         AtomicLong rowCount = new AtomicLong();
         PlanNodes.visitNodes(plan, node -> {
-            if (node instanceof PlanNode.TableScan scan && !TableScans.isKeyLookup(scan)) {
-                rowCount.addAndGet(estimatedRowCounts.applyAsLong(scan.table().id()));
+            if (node instanceof PlanNode.TableScan scan) {
+                rowCount.addAndGet(estimatedRowCounts.applyAsLong(scan));
             }
         });
         return rowCount.get();
+    }
+
+    boolean isCheap(PlanNode plan, boolean usesCache) {
+        Entry entry = findEntry(hashPlan(plan, usesCache));
+        return entry != null && Math.min(entry.lastNanos, entry.previousNanos) < MAX_CHEAP_NANOS;
     }
 
     void recordCost(PlanNode plan, boolean usesCache, long costNanos) {

@@ -50,6 +50,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private int fullDiskTickCount;
     private final GatewayQuery.Services services;
     private final FragmentWorker worker;
+    private final IndexMaintainer indexMaintainer;
     // Separate queues keep a burst of scans from delaying dashboards.
     private final AdmissionQueue freshAdmission;
     private final AdmissionQueue defaultAdmission;
@@ -89,6 +90,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new GatewaySnapshots(node),
                 new QueryCosts());
         worker = new FragmentWorker(node);
+        indexMaintainer = new IndexMaintainer(catalogs, stores);
         freshAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
         cachedAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
         defaultAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
@@ -185,6 +187,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+        indexMaintainer.close();
         queries.forEach(query -> query.getResult()
                 .cancel(new LivemirrorException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down")));
         worker.cancelAllFragments();

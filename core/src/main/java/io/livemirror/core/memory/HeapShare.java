@@ -9,7 +9,9 @@ public enum HeapShare {
     QUERIES(41),
     /** The last, incomplete block of each column of a write buffer. */
     WRITE_BUFFERS(18),
-    INDEX_SORTS(10),
+    INDEX_SORTS(6),
+    /** Their small runs, and the sorts of their builds. */
+    SECONDARY_INDEXES(4),
     AGGREGATE_CACHE(9),
     HISTORY(8),
     LOG_BODIES(7),

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,30 @@ class SelectiveReadTest {
             mirrorRows("parcel", "DELETE FROM parcel WHERE id % 41 = " + round + " RETURNING *", SourceWriter::delete);
             compareQueries();
         }
+    }
+
+    @Test
+    void readsFewRows() throws Exception {
+        // A new index has all rows, and a restarted node has none at first.
+        Sql.execute(databases.livemirror, "CREATE INDEX ON event (code); CREATE INDEX ON event (at)");
+        for (String sql : List.of(
+                "SELECT * FROM event WHERE code IN ('TRACKING77', 'TRACKING99999')",
+                "SELECT count(*) FROM event WHERE at BETWEEN to_timestamp(1700050000) AND to_timestamp(1700050009)",
+                "SELECT * FROM event a JOIN event b USING (at) WHERE a.code = 'TRACKING500'")) {
+            String plan = String.join("\n", Sql.queryRows(databases.livemirror, "EXPLAIN ANALYZE " + sql));
+            assertThat(Pattern.compile("Rows scanned\\D+(\\d+)")
+                            .matcher(plan)
+                            .results()
+                            .map(match -> Long.parseLong(match.group(1))))
+                    .as(plan)
+                    .isNotEmpty()
+                    .allMatch(count -> count <= 20);
+        }
+        assertThat(Sql.queryRows(
+                        databases.livemirror,
+                        "SELECT DISTINCT state FROM system.indexes WHERE index_name = 'event_at_idx'"))
+                .containsExactly("ready");
+        Sql.execute(databases.livemirror, "DROP INDEX event_code_idx, event_at_idx");
     }
 
     @Test

@@ -13,8 +13,8 @@ import io.livemirror.execution.plan.PlanNode.Project;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scan.ColumnRange;
+import io.livemirror.execution.scan.KeyLookups;
 import io.livemirror.execution.scan.ScanFilter;
-import io.livemirror.execution.scan.TableScans;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +76,7 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
                 || !layout.hasMergeableStates()
                 || (condition != null && ExpressionProperties.isVolatile(condition))
                 || projections.stream().flatMap(List::stream).anyMatch(ExpressionProperties::isVolatile)
-                || TableScans.isKeyLookup(scan)) {
+                || KeyLookups.isLookup(scan, List.of())) {
             return null;
         }
         ScanFilter filter = ScanFilter.analyzeFilter(scan);

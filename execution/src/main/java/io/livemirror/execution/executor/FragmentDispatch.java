@@ -80,7 +80,8 @@ record FragmentDispatch(Gather gather, boolean isCollected, GatewayServices gate
     /** Runs {@code root}, which is the gather's input or a descendant through first inputs, beside the data. */
     void runFragment(PlanNode root, long maxGroupCount, NodeRun run) {
         List<Broadcast> broadcastInputs = new ArrayList<>();
-        PlanNode plan = cutFragment(root, broadcastInputs, run);
+        PlanNode plan =
+                new KeyListPushdown(gateway).addKeyLists(cutFragment(root, broadcastInputs, run), run.filters());
         Map<Integer, RowBuffer> broadcasts = new BroadcastCollector(gather, run).collectInputs(broadcastInputs);
 
         // A top-N threshold changes while its input runs, so only the key sets of joins can be sent.

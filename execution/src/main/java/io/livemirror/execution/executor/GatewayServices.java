@@ -17,4 +17,9 @@ public interface GatewayServices {
 
     /** Returns the names of the sources in the query's snapshot. */
     List<String> listSourceNames();
+
+    /** Returns the first column of each secondary index of a table. */
+    default List<Integer> listIndexedColumnIds(int tableId) {
+        return List.of();
+    }
 }

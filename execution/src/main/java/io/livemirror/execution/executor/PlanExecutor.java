@@ -303,7 +303,9 @@ public final class PlanExecutor {
                 && inputFilter == null
                 && mayUseAggregateCache()
                 && !run.scope().sources().isEmpty()
-                && run.scope().references().isEmpty()) {
+                && run.scope().references().isEmpty()
+                && !(TopGroups.skipProjections(aggregate.input()) instanceof TableScan scan
+                        && TableScans.isSelective(scan, run.scope().sources().getFirst()))) {
             result = Aggregations.tryRunOverScan(aggregate, run.scope().sources(), run.context());
         }
         if (result == null) {
@@ -410,8 +412,11 @@ public final class PlanExecutor {
 
     private static void executeSort(PlanNode input, List<SortKey> keys, long rowLimit, NodeRun run) {
         RowProducer topGroups = TopGroups.tryCreate(input, keys, rowLimit, run);
-        new SortOperator(PlanNodes.getOutputTypes(input), keys, rowLimit, run.context())
-                .produceRows(topGroups == null ? run.getInput(input) : topGroups, run.sinks());
+        SortOperator sort = new SortOperator(PlanNodes.getOutputTypes(input), keys, rowLimit, run.context());
+        if (TopGroups.skipProjections(input) instanceof TableScan) {
+            sort.countScannedRows();
+        }
+        sort.produceRows(topGroups == null ? run.getInput(input) : topGroups, run.sinks());
     }
 
     private void executeExchange(Exchange exchange, NodeRun run) {

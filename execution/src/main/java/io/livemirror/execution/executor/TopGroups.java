@@ -23,6 +23,7 @@ import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.SortKey;
+import io.livemirror.execution.scan.KeyLookups;
 import io.livemirror.execution.scan.TableScans;
 import java.util.Arrays;
 import java.util.List;
@@ -94,7 +95,7 @@ record TopGroups(
                 && (kind == TypeKind.BIGINT || kind == TypeKind.NUMERIC);
         return (isSum || call.functionName().equals("count"))
                         && skipProjections(scanned.input()) instanceof TableScan scan
-                        && !TableScans.isKeyLookup(scan)
+                        && !KeyLookups.isLookup(scan, List.of())
                         && !PlanRewriter.containsExpression(input, ExpressionProperties::isVolatile)
                 ? new TopGroups(
                         input,
@@ -107,7 +108,7 @@ record TopGroups(
                 : null;
     }
 
-    private static PlanNode skipProjections(PlanNode node) {
+    static PlanNode skipProjections(PlanNode node) {
         return node instanceof Project project ? skipProjections(project.input()) : node;
     }
 

@@ -50,6 +50,15 @@ public record ColumnFilter(int column, ValueFilter values, boolean isNeverNull) 
         return remapped;
     }
 
+    public static boolean keepsHighestValues(List<ColumnFilter> filters) {
+        for (ColumnFilter filter : filters) {
+            if (filter.values.keepsHighestValues()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether a scan must keep the rows in which the column is null. */
     public boolean acceptsNull() {
         return !isNeverNull && values.getBounds().acceptsNull();

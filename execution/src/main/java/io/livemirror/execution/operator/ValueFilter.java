@@ -3,11 +3,12 @@ package io.livemirror.execution.operator;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.vector.LongVector;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values of a LONG column that an operator can use, known only at run time: the keys of a join's hash table, or the
- * threshold of a top-N. It is an optimization, so a scan may pass rows that it rejects. Values are as stored.
+ * The values of a LONG column that an operator can use, known only at run time: the keys of a join's hash table, or the threshold of a top-N. Only a {@link KeyList} is also for other columns. It is an optimization, so a scan may pass rows that it rejects. Values are as stored.
  * Thread-safe.
  */
 public interface ValueFilter {
@@ -21,6 +22,14 @@ public interface ValueFilter {
     default boolean keepsHighestValues() {
         return false;
     }
+
+    /** Returns whether every row of the scan reaches a top-N, so that the scan may call {@link #narrowByKeys}. */
+    default boolean countsScannedRows() {
+        return false;
+    }
+
+    /** Narrows the bounds by the keys of {@code count} rows that pass the scan's filter, before their other columns are decoded. */
+    default void narrowByKeys(int count, Supplier<LongVector> keys) {}
 
     /** Returns the test of the values within the bounds, or null if there is none that is worth its time. */
     default @Nullable MemberTest findMemberTest() {

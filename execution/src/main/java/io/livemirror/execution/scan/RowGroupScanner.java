@@ -28,7 +28,9 @@ import io.livemirror.execution.scan.ScanFilter.NullTest;
 import io.livemirror.execution.scheduler.QueryUsage;
 import io.livemirror.storage.RowGroupView;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,18 +41,22 @@ public final class RowGroupScanner {
     /** The blocks whose visibility is copied at once, and between which the scan yields to the scheduler. */
     private static final int CHUNK_BLOCK_COUNT = 64;
 
+    private static final int MAX_DECODED_MATCH_COUNT = 256;
+
     private final OperatorContext context;
     private final List<DataType> columnTypes;
     private final NullTest[] nullTests;
     private final PredicateFilter[] predicates;
     private final boolean[] isPredicateDeferred;
     private final ColumnFilter[] runtimeFilters;
+    private final boolean startsAtNewest;
     private final VectorBuffer[] outputBuffers;
     private final @Nullable ColumnBlock[] outputBlocks;
     private final VectorBuffer longBuffer = new VectorBuffer(DataType.BIGINT);
     private final BlockSelection selection = new BlockSelection();
     private long[] visibility = {};
     private int[] positions = {};
+    private @Nullable BitSet candidateBlocks;
     private int bufferedRowCount;
     private long bufferedBytes;
     private long outputBytes;
@@ -61,6 +67,7 @@ public final class RowGroupScanner {
             TableScan scan, ScanFilter filter, List<ColumnFilter> runtimeFilters, OperatorContext context) {
         this.context = context;
         this.runtimeFilters = runtimeFilters.toArray(ColumnFilter[]::new);
+        startsAtNewest = ColumnFilter.keepsHighestValues(runtimeFilters);
         columnTypes = PlanNodes.getColumnTypes(scan);
         nullTests = filter.nullTests().toArray(NullTest[]::new);
         predicates = new PredicateFilter[filter.predicates().size()];
@@ -76,23 +83,33 @@ public final class RowGroupScanner {
 
     /** Returns whether the statistics of the columns prove that no row passes. */
     public boolean canPrune(EncodedColumn[] columns, List<ColumnRange> ranges) {
+        return canPrune(column -> columns[column], ranges);
+    }
+
+    boolean canPrune(IntFunction<EncodedColumn> columns, List<ColumnRange> ranges) {
         for (ColumnRange range : ranges) {
-            if (range.rejectsAll(columns[range.column()].getStatistics())) {
+            if (range.rejectsAll(columns.apply(range.column()).getStatistics())) {
                 return true;
             }
         }
         for (NullTest test : nullTests) {
-            if (test.isNullKept() && !columns[test.column()].getStatistics().hasNulls()) {
+            if (test.isNullKept()
+                    && !columns.apply(test.column()).getStatistics().hasNulls()) {
                 return true;
             }
         }
         for (ColumnFilter filter : runtimeFilters) {
-            ColumnStatistics statistics = columns[filter.column()].getStatistics();
+            ColumnStatistics statistics = columns.apply(filter.column()).getStatistics();
             if (canApply(filter, statistics) && getRange(filter).rejectsAll(statistics)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Makes {@link #scanVisibleRows} read only {@code blocks}, or all if that is null. */
+    void restrictBlocks(@Nullable BitSet blocks) {
+        candidateBlocks = blocks;
     }
 
     /** Outputs the visible rows in {@code [fromRow, toRow)} that pass the filters. */
@@ -108,15 +125,23 @@ public final class RowGroupScanner {
         int endBlockIndex = EncodedColumn.countBlocks(toRow);
         int chunkStart = 0;
         int chunkEnd = 0;
-        for (int blockIndex = view.findNextRow(fromRow) >>> BLOCK_SHIFT;
-                blockIndex < endBlockIndex;
-                blockIndex = view.findNextRow((blockIndex + 1) << BLOCK_SHIFT) >>> BLOCK_SHIFT) {
-            if (canSkipBlock(columns, ranges, blockIndex)) {
+        int firstBlockIndex = view.findNextRow(fromRow) >>> BLOCK_SHIFT;
+        boolean isBackward = startsAtNewest && view.getIndexedRowCount() == 0;
+        for (int blockIndex = isBackward ? endBlockIndex - 1 : firstBlockIndex;
+                blockIndex >= firstBlockIndex && blockIndex < endBlockIndex;
+                blockIndex = isBackward
+                        ? blockIndex - 1
+                        : view.findNextRow((blockIndex + 1) << BLOCK_SHIFT) >>> BLOCK_SHIFT) {
+            if ((candidateBlocks != null && !candidateBlocks.get(blockIndex))
+                    || canSkipBlock(columns, ranges, blockIndex)) {
                 continue;
             }
-            if (blockIndex >= chunkEnd) {
-                chunkStart = blockIndex;
-                chunkEnd = Math.min(endBlockIndex, chunkStart + CHUNK_BLOCK_COUNT);
+            boolean isIndexed = blockIndex << BLOCK_SHIFT < view.getIndexedRowCount();
+            if (blockIndex < chunkStart || blockIndex >= chunkEnd) {
+                chunkStart = isBackward ? Math.max(firstBlockIndex, blockIndex + 1 - CHUNK_BLOCK_COUNT) : blockIndex;
+                chunkEnd = isBackward || isIndexed
+                        ? blockIndex + 1
+                        : Math.min(endBlockIndex, chunkStart + CHUNK_BLOCK_COUNT);
                 releaseBlocks(columns);
                 context.yieldToScheduler();
                 copyVisibility(view, chunkStart << BLOCK_SHIFT, Math.min(toRow, chunkEnd << BLOCK_SHIFT));
@@ -129,7 +154,8 @@ public final class RowGroupScanner {
                     Math.max(0, fromRow - firstRow),
                     Math.min(BLOCK_ROW_COUNT, toRow - firstRow));
             scannedRowCount += selection.getCount();
-            if (filterBlock(columns, ranges, blockIndex)) {
+            if (filterBlock(
+                    columns, ranges, blockIndex, isIndexed && selection.getCount() <= MAX_DECODED_MATCH_COUNT)) {
                 decodeBlock(columns, blockIndex, sink);
             }
         }
@@ -224,8 +250,8 @@ public final class RowGroupScanner {
         return false;
     }
 
-    /** Applies the filters from the cheapest to the most expensive, and returns whether a row is left. */
-    private boolean filterBlock(EncodedColumn[] columns, List<ColumnRange> ranges, int blockIndex) {
+    /** Applies the filters from the cheapest to the most expensive, and returns whether a row is left. If the block {@code hasFewRows}, no predicate is evaluated for a whole dictionary. */
+    private boolean filterBlock(EncodedColumn[] columns, List<ColumnRange> ranges, int blockIndex, boolean hasFewRows) {
         for (int index = 0; index < runtimeFilters.length && hasRows(); index++) {
             applyRuntimeRange(columns, runtimeFilters[index], blockIndex);
         }
@@ -234,7 +260,8 @@ public final class RowGroupScanner {
             columns[test.column()].getBlock(blockIndex).filterNulls(test.isNullKept(), selection);
         }
         for (int index = 0; index < predicates.length && hasRows(); index++) {
-            isPredicateDeferred[index] = !predicates[index].tryFilterEncoded(columns, blockIndex, selection);
+            isPredicateDeferred[index] =
+                    hasFewRows || !predicates[index].tryFilterEncoded(columns, blockIndex, selection);
         }
         for (int index = 0; index < ranges.size() && hasRows(); index++) {
             applyRange(columns, ranges.get(index), blockIndex);
@@ -248,7 +275,20 @@ public final class RowGroupScanner {
                 predicates[index].filterDecoded(columns, blockIndex, selection);
             }
         }
+        if (runtimeFilters.length == 1 && runtimeFilters[0].values().countsScannedRows() && hasRows()) {
+            runtimeFilters[0]
+                    .values()
+                    .narrowByKeys(
+                            selection.getCount(), () -> decodeLongs(columns[runtimeFilters[0].column()], blockIndex));
+            applyRuntimeRange(columns, runtimeFilters[0], blockIndex);
+        }
         return hasRows();
+    }
+
+    private LongVector decodeLongs(EncodedColumn column, int blockIndex) {
+        longBuffer.reset();
+        column.getBlock(blockIndex).decodeSelected(selection, longBuffer);
+        return (LongVector) longBuffer.toVector();
     }
 
     private boolean hasRows() {
@@ -289,9 +329,7 @@ public final class RowGroupScanner {
         if (positions.length == 0) {
             positions = new int[BLOCK_ROW_COUNT];
         }
-        longBuffer.reset();
-        column.getBlock(blockIndex).decodeSelected(selection, longBuffer);
-        long[] values = ((LongVector) longBuffer.toVector()).values();
+        long[] values = decodeLongs(column, blockIndex).values();
         selection.retainPositions(positions, test.filterValues(values, count, positions));
     }
 

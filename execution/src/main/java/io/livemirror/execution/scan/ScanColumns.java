@@ -12,6 +12,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.storage.RowGroupReader;
+import java.util.Arrays;
 
 /** Resolves the columns of a scan in a row group. */
 public final class ScanColumns {
@@ -20,25 +21,26 @@ public final class ScanColumns {
     /** Returns one column per column id of {@code scan}, valid until {@code reader} is closed. */
     public static EncodedColumn[] openColumns(
             TableScan scan, PinnedSource source, RowGroupReader reader, int rowCount) {
-        TableSchema table = scan.table();
         EncodedColumn[] columns = new EncodedColumn[scan.columnIds().size()];
-        for (int index = 0; index < columns.length; index++) {
-            int columnId = scan.columnIds().get(index);
-            if (columnId == TableScan.SOURCE_COLUMN_ID) {
-                columns[index] =
-                        ConstantColumn.ofBytes(DataType.TEXT, source.name().getBytes(UTF_8), rowCount);
-            } else {
-                ColumnSchema schema = table.columns().get(table.findColumnIndex(columnId));
-                EncodedColumn stored = reader.findColumn(columnId);
-                if (reader.getSchemaVersion() > table.version() && !ColumnAdapter.keepsValues(stored, schema)) {
-                    throw new LivemirrorException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "column \"%s\" of table \"%s\" was dropped or changed its type after the snapshot was taken; repeat the transaction"
-                                    .formatted(schema.name(), table.formatName()));
-                }
-                columns[index] = ColumnAdapter.adaptColumn(stored, schema, rowCount);
-            }
-        }
+        Arrays.setAll(columns, index -> openColumn(scan, index, source, reader, rowCount));
         return columns;
+    }
+
+    static EncodedColumn openColumn(
+            TableScan scan, int index, PinnedSource source, RowGroupReader reader, int rowCount) {
+        TableSchema table = scan.table();
+        int columnId = scan.columnIds().get(index);
+        if (columnId == TableScan.SOURCE_COLUMN_ID) {
+            return ConstantColumn.ofBytes(DataType.TEXT, source.name().getBytes(UTF_8), rowCount);
+        }
+        ColumnSchema schema = table.columns().get(table.findColumnIndex(columnId));
+        EncodedColumn stored = reader.findColumn(columnId);
+        if (reader.getSchemaVersion() > table.version() && !ColumnAdapter.keepsValues(stored, schema)) {
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "column \"%s\" of table \"%s\" was dropped or changed its type after the snapshot was taken; repeat the transaction"
+                            .formatted(schema.name(), table.formatName()));
+        }
+        return ColumnAdapter.adaptColumn(stored, schema, rowCount);
     }
 }

@@ -1,23 +1,30 @@
 package io.livemirror.execution.scan;
 
+import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.KeyList;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.TableSample;
+import io.livemirror.storage.ColumnCondition;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Splits a table scan into morsels. The morsels of a source, and the rows of a morsel, are in row id order, except that a descending top-N reads the newest row groups first. */
+/** Splits a table scan into morsels. The morsels of a source, and the rows of a morsel, are in row id order, except that a descending top-N reads the newest blocks first. */
 public final class TableScans implements MorselSource {
     private static final int MORSELS_PER_THREAD = 4;
     private static final int MIN_MORSEL_BLOCK_COUNT = 4;
     private static final int MAX_MORSEL_BLOCK_COUNT = 128;
+    private static final int MAX_SELECTIVE_BLOCK_COUNT = 128;
 
     private final TableScan scan;
     private final ScanFilter filter;
@@ -27,21 +34,29 @@ public final class TableScans implements MorselSource {
 
     private final List<Morsel> rowGroups = new ArrayList<>();
     private final ScanReadAhead readAhead;
+    private final @Nullable BlockPruner pruner;
 
     private record Morsel(int rowGroupIndex, PinnedSource source, RowGroupView view, int fromRow, int toRow) {}
 
     private TableScans(
             TableScan scan, List<PinnedSource> sources, List<ColumnFilter> runtimeFilters, OperatorContext context) {
         this.scan = scan;
-        this.runtimeFilters = runtimeFilters;
+        this.runtimeFilters = runtimeFilters.isEmpty()
+                ? runtimeFilters
+                : runtimeFilters.stream()
+                        .filter(each -> !(each.values() instanceof KeyList))
+                        .toList();
         this.context = context;
         filter = ScanFilter.analyzeFilter(scan);
-        listMorsels(sources);
+        Map<Integer, ColumnCondition> conditions = KeyLookups.findConditions(scan, filter, runtimeFilters);
+        long scannedRowCount = listMorsels(sources, conditions);
+        pruner = scannedRowCount > MIN_MORSEL_BLOCK_COUNT * EncodedColumn.BLOCK_ROW_COUNT
+                ? new BlockPruner(scan, filter, conditions)
+                : null;
         readAhead = new ScanReadAhead(
                 scan.columnIds(),
                 rowGroups.stream().map(Morsel::view).toList(),
-                (index, reader, scanner) ->
-                        scanner.canPrune(openColumns(rowGroups.get(index), reader), filter.ranges()));
+                (index, reader, scanner) -> canPrune(rowGroups.get(index), reader, scanner));
     }
 
     public static MorselSource open(
@@ -75,48 +90,102 @@ public final class TableScans implements MorselSource {
         return sample;
     }
 
-    /** Returns whether the scan's filter names primary keys, so that the index selects its row groups. */
-    public static boolean isKeyLookup(TableScan scan) {
-        return KeyLookups.findKeys(scan) != null;
-    }
-
-    private void listMorsels(List<PinnedSource> sources) {
-        Batch keys = KeyLookups.findKeys(scan);
-        int tableId = scan.table().id();
-        long totalRowCount = 0;
-        boolean startsAtNewest = runtimeFilters.stream()
-                .anyMatch(runtimeFilter -> runtimeFilter.values().keepsHighestValues());
-        for (PinnedSource source : sources) {
-            List<RowGroupView> views = keys == null
-                    ? source.pin().getRowGroups(tableId)
-                    : source.pin().findRowGroups(tableId, keys);
-            TableSample sample = scan.sample();
-            if (sample != null) {
-                views = views.stream()
-                        .map(RowSampler.create(sample, source)::sampleRows)
-                        .toList();
-            }
-            for (RowGroupView view : startsAtNewest ? views.reversed() : views) {
-                rowGroups.add(new Morsel(rowGroups.size(), source, view, 0, view.getRowCount()));
-                totalRowCount += view.getRowCount();
+    /** Returns whether an index leaves a scan of {@code source} few rows to read. */
+    public static boolean isSelective(TableScan scan, PinnedSource source) {
+        Map<Integer, ColumnCondition> conditions =
+                KeyLookups.findConditions(scan, ScanFilter.analyzeFilter(scan), List.of());
+        if (conditions.values().stream().noneMatch(ColumnCondition.OneOf.class::isInstance)) {
+            return false;
+        }
+        List<RowGroupView> views = findRows(scan, source, KeyLookups.findKeys(scan.table(), conditions), conditions);
+        int blockCount = 0;
+        for (RowGroupView view : views == null ? List.<RowGroupView>of() : views) {
+            for (int row = view.findNextRow(0);
+                    row < view.getRowCount();
+                    row = view.findNextRow((row | EncodedColumn.BLOCK_MASK) + 1)) {
+                if (++blockCount > MAX_SELECTIVE_BLOCK_COUNT) {
+                    return false;
+                }
             }
         }
-        context.expectRows(keys == null ? totalRowCount : 0);
+        return views != null;
+    }
+
+    private static @Nullable List<RowGroupView> findRows(
+            TableScan scan, PinnedSource source, @Nullable Batch keys, Map<Integer, ColumnCondition> conditions) {
+        return keys != null
+                ? source.pin().findRowGroups(scan.table().id(), keys)
+                : conditions.isEmpty() ? null : source.pin().findIndexedRows(scan.table(), conditions);
+    }
+
+    /** Returns the number of rows that no index covers. */
+    private long listMorsels(List<PinnedSource> sources, Map<Integer, ColumnCondition> conditions) {
+        Batch keys = KeyLookups.findKeys(scan.table(), conditions);
+        TableSample sample = scan.sample();
+        long totalRowCount = 0;
+        boolean startsAtNewest = ColumnFilter.keepsHighestValues(runtimeFilters);
+        for (PinnedSource source : sources) {
+            List<RowGroupView> views = findRows(scan, source, keys, conditions);
+            if (views == null) {
+                views = source.pin().getRowGroups(scan.table().id());
+            } else {
+                context.addCounter("Index lookups", 1);
+            }
+            RowSampler sampler = sample == null ? null : RowSampler.create(sample, source);
+            for (RowGroupView view : startsAtNewest ? views.reversed() : views) {
+                rowGroups.add(new Morsel(
+                        rowGroups.size(),
+                        source,
+                        sampler == null ? view : sampler.sampleRows(view),
+                        0,
+                        view.getRowCount()));
+                totalRowCount += view.getRowCount() - view.getIndexedRowCount();
+            }
+        }
+        context.expectRows(keys != null || isOrderedByThreshold() ? 0 : totalRowCount);
         long blockCount = totalRowCount / EncodedColumn.BLOCK_ROW_COUNT / MORSELS_PER_THREAD / context.getParallelism();
         int morselRowCount =
                 Math.clamp(blockCount, MIN_MORSEL_BLOCK_COUNT, MAX_MORSEL_BLOCK_COUNT) * EncodedColumn.BLOCK_ROW_COUNT;
         for (Morsel rowGroup : rowGroups) {
-            for (int fromRow = 0; fromRow < rowGroup.toRow; fromRow += morselRowCount) {
-                if (rowGroup.view.findNextRow(fromRow) >= Math.min(rowGroup.toRow, fromRow + morselRowCount)) {
-                    continue;
-                }
+            int start = morsels.size();
+            int indexedRowCount = rowGroup.view.getIndexedRowCount() & ~EncodedColumn.BLOCK_MASK;
+            for (int row = rowGroup.view.findNextRow(0);
+                    row < rowGroup.toRow;
+                    row = rowGroup.view.findNextRow(morsels.getLast().toRow)) {
+                int fromRow = row & ~EncodedColumn.BLOCK_MASK;
                 morsels.add(new Morsel(
                         rowGroup.rowGroupIndex,
                         rowGroup.source,
                         rowGroup.view,
                         fromRow,
-                        Math.min(rowGroup.toRow, fromRow + morselRowCount)));
+                        Math.min(rowGroup.toRow, Math.max(fromRow, indexedRowCount) + morselRowCount)));
             }
+            if (startsAtNewest) {
+                Collections.reverse(morsels.subList(start, morsels.size()));
+            }
+        }
+        return totalRowCount;
+    }
+
+    /** Returns whether the key of a top-N follows the row ids, so that its first rows will prune nearly all others. */
+    private boolean isOrderedByThreshold() {
+        if (runtimeFilters.size() != 1
+                || scan.filter() != null
+                || !runtimeFilters.getFirst().values().countsScannedRows()
+                || rowGroups.size() < 3) {
+            return false;
+        }
+        ColumnStatistics first =
+                readStatistics(rowGroups.getFirst(), runtimeFilters.getFirst().column());
+        ColumnStatistics third =
+                readStatistics(rowGroups.get(2), runtimeFilters.getFirst().column());
+        return first.minimum() > third.maximum() || first.maximum() < third.minimum();
+    }
+
+    private ColumnStatistics readStatistics(Morsel rowGroup, int column) {
+        try (RowGroupReader reader = rowGroup.view.openReader()) {
+            return ScanColumns.openColumn(scan, column, rowGroup.source, reader, rowGroup.view.getRowCount())
+                    .getStatistics();
         }
     }
 
@@ -135,18 +204,34 @@ public final class TableScans implements MorselSource {
         return ScanColumns.openColumns(scan, morsel.source, reader, morsel.view.getRowCount());
     }
 
+    private boolean canPrune(Morsel morsel, RowGroupReader reader, RowGroupScanner scanner) {
+        return scanner.canPrune(
+                column -> ScanColumns.openColumn(scan, column, morsel.source, reader, morsel.view.getRowCount()),
+                filter.ranges());
+    }
+
     private void scanMorsel(Morsel morsel, RowGroupScanner scanner, BatchSink sink) {
         readAhead.startMorsel(morsel.rowGroupIndex, scanner);
         try (RowGroupReader reader = morsel.view.openReader()) {
-            EncodedColumn[] columns = openColumns(morsel, reader);
-            boolean isPruned = scanner.canPrune(columns, filter.ranges());
-            if (morsel.fromRow == 0) {
+            boolean isPruned = morsel.view.getIndexedRowCount() == 0 && canPrune(morsel, reader, scanner);
+            if (morsel.fromRow <= morsel.view.findNextRow(0)) {
                 context.addCounter(isPruned ? "Row groups pruned" : "Row groups scanned", 1);
             }
             if (!isPruned) {
+                EncodedColumn[] columns = openColumns(morsel, reader);
+                scanner.restrictBlocks(
+                        pruner == null || morsel.view.getIndexedRowCount() > 0 || scan.sample() != null
+                                ? null
+                                : pruner.findBlocks(
+                                        reader,
+                                        columns,
+                                        morsel.fromRow >>> EncodedColumn.BLOCK_SHIFT,
+                                        EncodedColumn.countBlocks(morsel.toRow)));
                 scanner.scanVisibleRows(morsel.view, columns, filter.ranges(), morsel.fromRow, morsel.toRow, sink);
                 scanner.reportScannedRows();
-                readAhead.finishMorsel(reader, EncodedColumn.countBlocks(morsel.toRow - morsel.fromRow));
+                if (morsel.view.getIndexedRowCount() == 0) {
+                    readAhead.finishMorsel(reader, EncodedColumn.countBlocks(morsel.toRow - morsel.fromRow));
+                }
             }
         }
     }

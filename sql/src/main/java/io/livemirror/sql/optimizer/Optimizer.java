@@ -32,6 +32,7 @@ public final class Optimizer {
         plan = new GroupKeyReducer(sourceCount == 1).reduceKeys(aggregation.pushAggregates(plan));
         plan = new BuildSidePushdown(allocator, estimator).pushExpressions(plan);
         plan = new UuidKeyRewriter(allocator).rewritePlan(GroupTopNPushdown.pushLimits(plan));
-        return BarrierRemoval.removeBarriers(ConjunctOrder.orderConjuncts(plan));
+        plan = BarrierRemoval.removeBarriers(ConjunctOrder.orderConjuncts(plan));
+        return new TopNJoinPushdown(allocator, estimator).pushLimits(plan, outputs);
     }
 }

@@ -6,6 +6,9 @@ import io.livemirror.core.io.IoClass;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.BatchReplay;
+import io.livemirror.storage.IndexProgress;
+import io.livemirror.storage.IndexResources;
+import io.livemirror.storage.IndexedColumns;
 import io.livemirror.storage.LeasedRange;
 import io.livemirror.storage.Prefetch;
 import io.livemirror.storage.SnapshotPin;
@@ -19,6 +22,7 @@ import io.livemirror.storage.maintenance.IndexLoader;
 import io.livemirror.storage.maintenance.JobRunner;
 import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
+import io.livemirror.storage.maintenance.SecondaryIndexes;
 import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
 import io.livemirror.storage.memory.MetadataReservation;
@@ -68,6 +72,7 @@ final class LocalSourceStore implements SourceStore {
     private final DiskActivity diskActivity;
     private final BatchPrefetcher prefetcher;
     private final MetadataReservation reservation;
+    private final SecondaryIndexes secondaryIndexes;
     private int batchCount;
 
     LocalSourceStore(
@@ -95,6 +100,7 @@ final class LocalSourceStore implements SourceStore {
         scheduler = new MaintenanceScheduler(maintenance, tables);
         checkpoints = new CheckpointCoordinator(maintenance, tables, scheduler, deferredChanges, listener);
         damage = new DamageMonitor(context, tables, checkpoints);
+        secondaryIndexes = new SecondaryIndexes(context);
     }
 
     void restoreCheckpoint(String checkpointName, boolean withIndex, Map<Integer, TableCorruption> knownCorruptions)
@@ -404,7 +410,18 @@ final class LocalSourceStore implements SourceStore {
     }
 
     @Override
+    public int maintainIndexes(List<IndexedColumns> indexes, IndexResources resources) {
+        return secondaryIndexes.maintainIndexes(indexes, resources);
+    }
+
+    @Override
+    public IndexProgress getIndexProgress(IndexedColumns index) {
+        return secondaryIndexes.getProgress(index);
+    }
+
+    @Override
     public void close() {
+        secondaryIndexes.close();
         reservation.close();
         tables.closeTables();
         deferredChanges.discardRecording();

@@ -2,6 +2,7 @@ package io.livemirror.storage.rowgroup;
 
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.BlockAddressTable;
+import io.livemirror.core.encoding.BytesBounds;
 import io.livemirror.core.encoding.ColumnAdapter;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.SymbolTable;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class FileData extends RowData implements VerifiedCopy {
     private final DataFile file;
     private final RowIdMap rowIds;
     private final int schemaVersion;
+    private final Map<Integer, BytesBounds> boundsByColumnId = new ConcurrentHashMap<>(0);
     private volatile @Nullable RowCopy rowCopy;
     private volatile List<Integer> copiedColumnIds = List.of();
 
@@ -270,6 +273,23 @@ public final class FileData extends RowData implements VerifiedCopy {
         @Override
         public int getSchemaVersion() {
             return schemaVersion;
+        }
+
+        /** Other threads scan without bounds while one computes them. */
+        @Override
+        public BytesBounds getBytesBounds(int columnId) {
+            BytesBounds bounds = boundsByColumnId.putIfAbsent(columnId, BytesBounds.NONE);
+            if (bounds != null) {
+                return bounds;
+            }
+            try {
+                bounds = BytesBounds.computeBounds(Objects.requireNonNull(findColumn(columnId)));
+            } catch (RuntimeException e) {
+                boundsByColumnId.remove(columnId);
+                throw e;
+            }
+            boundsByColumnId.put(columnId, bounds);
+            return bounds;
         }
 
         @Override

@@ -226,7 +226,12 @@ public final class RowGroup {
 
     /** Opens the rows of a sealed row group from {@code fromRowId} that were not deleted at a pinned {@code timestamp}. */
     public RowSelection selectUndeletedRows(long timestamp, long fromRowId) {
-        return new RowSelection(openData(), rowIds, listUndeletedRows(timestamp, fromRowId, endRowId));
+        return selectUndeletedRows(timestamp, fromRowId, endRowId);
+    }
+
+    /** Like the above, for the rows below {@code toRowId} of any row group. They must have been appended. */
+    public RowSelection selectUndeletedRows(long timestamp, long fromRowId, long toRowId) {
+        return new RowSelection(openData(), rowIds, listUndeletedRows(timestamp, fromRowId, toRowId));
     }
 
     /** Returns the ids of the rows of a sealed row group that were deleted at a pinned {@code timestamp}. */

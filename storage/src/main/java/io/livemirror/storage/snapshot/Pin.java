@@ -2,29 +2,21 @@ package io.livemirror.storage.snapshot;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.Vectors;
+import io.livemirror.storage.ColumnCondition;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.TableHistory;
 import io.livemirror.storage.TableState;
-import io.livemirror.storage.index.IndexRun;
-import io.livemirror.storage.index.KeyCoder;
-import io.livemirror.storage.index.RunProber;
-import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.memory.ReferenceCounted;
-import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.secondary.LocalIndex;
 import java.lang.invoke.VarHandle;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -87,16 +79,27 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     @Override
     public List<RowGroupView> getRowGroups(int tableId) {
         TableVersion table = findTable(tableId);
-        return table == null
-                ? List.of()
-                : readFiles(() -> createViews(table, table.groups().listGroups()));
+        return table == null ? List.of() : readFiles(() -> new RowFinder(this, table, List.of()).listAllRows());
     }
 
-    /** The hash table belongs to the replay thread, so the row groups that runs do not cover are all returned. */
     @Override
     public List<RowGroupView> findRowGroups(int tableId, Batch keys) {
         TableVersion table = findTable(tableId);
-        return table == null ? List.of() : readFiles(() -> createMatchingViews(table, keys));
+        registry.getIndexes().recordKeyLookup(tableId);
+        return table == null
+                ? List.of()
+                : readFiles(
+                        () -> new RowFinder(this, table, registry.getIndexes().listIndexes(tableId)).findKeys(keys));
+    }
+
+    @Override
+    public @Nullable List<RowGroupView> findIndexedRows(TableSchema schema, Map<Integer, ColumnCondition> conditions) {
+        List<LocalIndex> indexes = registry.getIndexes().listIndexes(schema.id());
+        TableVersion table = indexes.isEmpty() ? null : findTable(schema.id());
+        return table == null
+                ? null
+                : readFiles(() -> Optional.ofNullable(new RowFinder(this, table, indexes).findRows(schema, conditions)))
+                        .orElse(null);
     }
 
     @Override
@@ -131,51 +134,6 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
         } finally {
             releaseReference();
         }
-    }
-
-    private List<RowGroupView> createMatchingViews(TableVersion table, Batch keys) {
-        KeyCoder coder = table.keyCoder();
-        long[] codes = new long[keys.rowCount()];
-        coder.computeCodes(coder.normalizeKeys(keys.columns(), codes.length), 0, codes.length, codes, 0);
-        PairArray matches = new PairArray(codes.length);
-        BitSet hotCodeIndexes = new RunProber()
-                .findBoundedEntries(table.runs(), codes, Vectors.createRange(0, codes.length), codes.length, matches);
-        Set<RowGroup> matchedGroups = new TreeSet<>(RowGroupList.ORDER);
-        matchedGroups.addAll(table.groups().findOverlapping(table.coveredEndRowId(), Long.MAX_VALUE));
-        long endRowId = table.timeline().findEndRowId(timestamp);
-        LongConsumer matcher = rowId -> {
-            RowGroup group = rowId < endRowId ? table.groups().findGroup(rowId) : null;
-            if (group != null && group.getRowIds().findRowIndex(rowId) >= 0) {
-                matchedGroups.add(group);
-            }
-        };
-        for (int index = 0; index < matches.getSize(); index++) {
-            matcher.accept(matches.getValue(index));
-        }
-        for (IndexRun run : table.runs()) {
-            if (run.getFirstRowId() < endRowId) {
-                hotCodeIndexes.stream().forEach(codeIndex -> run.forEachRowId(codes[codeIndex], matcher));
-            }
-        }
-        return createViews(table, matchedGroups);
-    }
-
-    private List<RowGroupView> createViews(TableVersion table, Collection<RowGroup> groups) {
-        long floorRowId = table.findEpoch(timestamp).floorRowId();
-        long endRowId = table.timeline().findEndRowId(timestamp);
-        List<RowGroupView> views = new ArrayList<>();
-        for (RowGroup group : groups) {
-            if (group.getEndRowId() <= floorRowId || group.getFirstRowId() >= endRowId) {
-                continue;
-            }
-            int rowCount = endRowId >= group.getEndRowId()
-                    ? group.getEndRowIndex()
-                    : group.getRowIds().countRowsBefore(endRowId);
-            if (rowCount > 0) {
-                views.add(new PinnedRowGroup(this, group, rowCount));
-            }
-        }
-        return views;
     }
 
     /** Returns the table's structure at the time of the pin, whose files stay open until it is closed. */

@@ -1,6 +1,7 @@
 package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.secondary.LocalIndexes;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class SnapshotRegistry {
     private final RetiredParts retiredParts = new RetiredParts();
     private final Map<Integer, TableCorruption> corruptionsByTableId = new ConcurrentHashMap<>();
     private final Map<Integer, String> pastCorruptionsByTableId = new ConcurrentHashMap<>();
+    private final LocalIndexes indexes = new LocalIndexes();
     private boolean retainsCorruptions;
     private final Map<Integer, Integer> slotsByTableId = new ConcurrentHashMap<>();
     private final Queue<Integer> freeSlots = new ArrayDeque<>();
@@ -87,6 +89,10 @@ public final class SnapshotRegistry {
     public boolean hasRepairableTable() {
         return !corruptionsByTableId.isEmpty()
                 && corruptionsByTableId.values().stream().anyMatch(TableCorruption::isRepairable);
+    }
+
+    public LocalIndexes getIndexes() {
+        return indexes;
     }
 
     public RetiredParts getRetiredParts() {
@@ -158,8 +164,8 @@ public final class SnapshotRegistry {
         return next.number;
     }
 
-    @Nullable
-    TableVersion findCurrentTable(int tableId) {
+    /** Its files can be closed at any time. */
+    public @Nullable TableVersion findCurrentTable(int tableId) {
         return findTable(version, tableId);
     }
 
@@ -195,6 +201,15 @@ public final class SnapshotRegistry {
     public Pin pinHorizon() {
         Pin pin = Objects.requireNonNull(pinSnapshot(horizon));
         pin.isForJob = true;
+        return pin;
+    }
+
+    /** Like {@link #pinHorizon}, for any thread. Returns null if the horizon has just moved, or the store has closed. */
+    public @Nullable Pin tryPinHorizon() {
+        Pin pin = pinSnapshot(horizon);
+        if (pin != null) {
+            pin.isForJob = true;
+        }
         return pin;
     }
 

@@ -1,6 +1,8 @@
 package io.livemirror.execution.operator.join;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -8,15 +10,18 @@ import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.ColumnFilter;
+import io.livemirror.execution.operator.KeyList;
 import io.livemirror.execution.operator.KeySet;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowRanges;
 import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.JoinKey;
+import io.livemirror.storage.ColumnCondition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a join's build side in memory, and their indexes. Immutable, so threads and sources can share it. */
@@ -107,8 +112,22 @@ final class JoinTable {
                         : KeySet.build(values.values(), values.nulls(), rows.rowCount(), context);
                 filters.add(new ColumnFilter(key.leftColumn(), keySet));
             }
+            DataType type = definition.rightTypes.get(key.rightColumn());
+            if (rows.rowCount() <= ColumnCondition.MAX_VALUE_COUNT
+                    && (key.nullMode() != JoinKey.NullMode.EQUAL || keys[keyIndex].nulls() == null)
+                    && areKeysStored(definition.leftTypes.get(key.leftColumn()), keys[keyIndex])
+                    && areKeysStored(type, keys[keyIndex])) {
+                filters.add(new ColumnFilter(key.leftColumn(), new KeyList(type, keys[keyIndex], rows.rowCount())));
+            }
         }
         return filters;
+    }
+
+    private static boolean areKeysStored(DataType type, ColumnVector keys) {
+        return switch (type.kind()) {
+            case TEXT, VARCHAR, UUID, BYTEA -> ValueOrder.isIdentity(type);
+            default -> keys instanceof LongVector && ValueFilter.supportsType(type);
+        };
     }
 
     private long[] computeCodes(KeyEncoding keyEncoding, OperatorContext context) {

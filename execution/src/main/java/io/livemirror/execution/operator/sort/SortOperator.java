@@ -70,6 +70,13 @@ public final class SortOperator {
         threshold = rowLimit != NO_LIMIT && hasLongKey ? new TopNThreshold(keys.getFirst(), rowLimit) : null;
     }
 
+    /** States that the input is a table scan with only projections above it. */
+    public void countScannedRows() {
+        if (threshold != null) {
+            threshold.countScannedRows();
+        }
+    }
+
     public SortOrder getOrder() {
         return order;
     }

@@ -5,6 +5,7 @@ import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.SortKey;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** The range of first-key values that can still be among the top N rows. All threads of a top-N narrow it. */
 final class TopNThreshold implements ValueFilter {
@@ -16,6 +17,8 @@ final class TopNThreshold implements ValueFilter {
     private long[] pooledKeys = {};
 
     private int pooledCount;
+
+    private boolean countsScannedRows;
 
     TopNThreshold(SortKey key, long rowLimit) {
         this.key = key;
@@ -67,6 +70,34 @@ final class TopNThreshold implements ValueFilter {
             boundary += value <= maxLeadingKey ? 1 : 0;
         }
         return boundary;
+    }
+
+    void countScannedRows() {
+        countsScannedRows = true;
+    }
+
+    @Override
+    public boolean countsScannedRows() {
+        return countsScannedRows;
+    }
+
+    /** Any N rows give a bound. If the keys follow the row ids, those at one end give the best. */
+    @Override
+    public void narrowByKeys(int count, Supplier<LongVector> keys) {
+        if (count < 2L * rowLimit) {
+            return;
+        }
+        LongVector vector = keys.get();
+        long inversion = key.isDescending() ? -1 : 0;
+        long worstKey = Long.MIN_VALUE;
+        int start = key.isDescending() ? count - rowLimit : 0;
+        for (int row = start; row < start + rowLimit; row++) {
+            if (vector.isNull(row)) {
+                return;
+            }
+            worstKey = Math.max(worstKey, vector.values()[row] ^ inversion);
+        }
+        narrowRange(worstKey ^ inversion);
     }
 
     /** States that N rows sort at or before {@code value}. */
