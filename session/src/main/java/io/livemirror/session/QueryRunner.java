@@ -281,7 +281,8 @@ final class QueryRunner {
                 declaredTypes,
                 (state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources())
                         .withPolicies(policies),
-                state.settings.getValue(Settings.EXCHANGE_MIN_ROWS));
+                state.settings.getValue(Settings.EXCHANGE_MIN_ROWS),
+                state.service.samples.createSource(committed, state.service.statistics, this::canReadWholeTable));
         Privileges privileges = Privileges.requireSelect(
                 state.getCurrentRole(),
                 checksPrivileges

@@ -51,6 +51,7 @@ public final class SqlService implements AutoCloseable {
     final StatusExchange statusExchange;
     final SystemTables systemTables;
     final ClusterStatistics statistics;
+    final SampleCache samples;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("sql-timeouts").daemon().factory());
@@ -90,6 +91,7 @@ public final class SqlService implements AutoCloseable {
                         readiness::findLoadProblem));
         systemTables = new SystemTables(statusExchange, environment.resources());
         statistics = new ClusterStatistics(statusExchange, environment.clock());
+        samples = new SampleCache(environment.gateway());
         timeoutTask = timer.scheduleWithFixedDelay(
                 registry::enforceTimeouts,
                 TIMEOUT_CHECK_PERIOD_MILLIS,

@@ -191,6 +191,8 @@ final class GatewayQuery {
         return switch (plan) {
             case Gather gather -> !PlanNodes.hasExchange(gather.input());
             case PlanNode.Aggregate _, PlanNode.Sort _, PlanNode.TopN _ -> false;
+            // The gateway itself collects these rows, as a sample that it can do without.
+            case PlanNode.Broadcast _ -> false;
             case PlanNode.Project _, PlanNode.Filter _, PlanNode.Limit _ ->
                 readsAfterFirstRow(PlanNodes.getInputs(plan).getFirst());
             default -> true;

@@ -20,6 +20,9 @@ public enum HeapShare {
     INGEST(8),
 
     PLAN_CACHE(2),
+
+    /** The rows from which the planner estimates. */
+    SAMPLES(2),
     /** Unused arrays that are kept for new history. */
     HISTORY_ARRAY_POOL(1);
 

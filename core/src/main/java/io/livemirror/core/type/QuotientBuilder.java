@@ -26,6 +26,15 @@ public final class QuotientBuilder {
 
     /** Appends the quotient of two unscaled values. Returns false, with no effect, for large ones or a zero divisor. */
     public boolean tryAppendQuotient(long dividend, int dividendScale, long divisor, int divisorScale) {
+        return tryAppend(dividend, dividendScale, divisor, divisorScale, false);
+    }
+
+    /** Like {@link #tryAppendQuotient}, but appends the square root of a positive quotient, rounded to the same scale. */
+    public boolean tryAppendRootOfQuotient(long dividend, int dividendScale, long divisor) {
+        return tryAppend(dividend, dividendScale, divisor, 0, true);
+    }
+
+    private boolean tryAppend(long dividend, int dividendScale, long divisor, int divisorScale, boolean takesRoot) {
         long numerator = Math.abs(dividend);
         long denominator = Math.abs(divisor);
         if (numerator < 0 || numerator >= MAX_OPERAND || denominator <= 0 || denominator >= MAX_OPERAND) {
@@ -40,7 +49,7 @@ public final class QuotientBuilder {
         int scale = Numeric.selectResultScale(
                 4 * (numeratorWeight - denominatorWeight - (borrows ? 1 : 0)), Math.max(dividendScale, divisorScale));
         int remainingDigits = scale - dividendScale + divisorScale;
-        if (numeratorDigits + remainingDigits - denominatorDigits >= MAX_RESULT_DIGITS) {
+        if (numeratorDigits + remainingDigits - denominatorDigits + (takesRoot ? scale : 0) >= MAX_RESULT_DIGITS) {
             return false;
         }
         // Long division, with as many digits per step as a long holds.
@@ -60,12 +69,34 @@ public final class QuotientBuilder {
         long increment = (denominator - 1 - 2 * remainder) >>> (Long.SIZE - 1);
         low += increment;
         high += low == 0 ? increment : 0;
-        if ((dividend ^ divisor) < 0) {
+        if (takesRoot) {
+            appendWide(0, computeRoot(high, low, scale), scale);
+        } else if ((dividend ^ divisor) < 0) {
             appendWide(low == 0 ? -high : ~high, -low, scale);
         } else {
             appendWide(high, low, scale);
         }
         return true;
+    }
+
+    /** Returns the integer nearest to the root of a 128-bit value times 10 to the power of {@code exponent}. That product is at most 10^37. */
+    private static long computeRoot(long high, long low, int exponent) {
+        for (int remaining = exponent; remaining > 0; remaining -= DataType.MAX_LONG_PRECISION) {
+            long factor = Numeric.getPowerOfTen(Math.min(remaining, DataType.MAX_LONG_PRECISION));
+            high = high * factor + Math.unsignedMultiplyHigh(low, factor);
+            low *= factor;
+        }
+        long root = (long) Math.sqrt(approximateValue(high, low));
+        // The estimate has 52 exact bits, and one Newton step leaves an error of at most 1.
+        long differenceHigh =
+                high - Math.multiplyHigh(root, root) - (Long.compareUnsigned(low, root * root) < 0 ? 1 : 0);
+        root += Math.round(approximateValue(differenceHigh, low - root * root) / (2.0 * (double) root));
+        long difference = low - root * root;
+        return difference > root ? root + 1 : difference <= -root ? root - 1 : root;
+    }
+
+    private static double approximateValue(long high, long low) {
+        return 0x1p64 * (double) (high + (low >>> (Long.SIZE - 1))) + (double) low;
     }
 
     /** Returns the first base-10,000 digit, which ends {@code shift} decimal digits before the end of {@code magnitude}. */

@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code sum} and {@code avg} of integers and numerics. The state is the sum and the count. Longs of one scale are summed
- * as longs, and those of other scales in further accumulators. An overflow, NaN or a wide value goes to an arbitrary-precision remainder of its group.
+ * as longs, and those of other scales in further accumulators. An overflow carries into a sum of upper bits. NaN or a wide value goes to an arbitrary-precision remainder of its group.
  */
 final class ExactSumAccumulator implements Accumulator {
     private static final int NO_SCALE = NumericVectors.NO_SCALE;
+    private static final int LOW_BIT_COUNT = Byte.SIZE * NumericVectors.LOW_PART_BYTES;
+    private static final long LOW_MASK = (1L << LOW_BIT_COUNT) - 1;
     private static final int REMAINDER_BYTES = 128;
     private static final int MIN_MASKED_ROW_COUNT = 128;
     /** The lowest magnitude that a numeric vector cannot hold as a long. */
@@ -188,6 +190,32 @@ final class ExactSumAccumulator implements Accumulator {
         }
     }
 
+    /** Sums the upper and lower halves of the values separately, so that no row needs an overflow check or a store. */
+    @Override
+    public void addRowsToFirstGroup(int[] groupIds, ColumnVector[] arguments, int rowCount) {
+        if (readsNumerics
+                || !(arguments[0] instanceof LongVector longs)
+                || longs.nulls() != null
+                || !acceptScale(longs, rowCount)) {
+            addRows(groupIds, arguments, rowCount);
+            return;
+        }
+        long[] values = longs.values();
+        long wrappedSum = 0;
+        long upperSum = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            wrappedSum += values[rowIndex];
+            upperSum += values[rowIndex] >> Integer.SIZE;
+        }
+        remainingMagnitude = 0;
+        if (Math.abs(upperSum) + rowCount < Integer.MAX_VALUE) {
+            addLong(0, wrappedSum, rowCount, false);
+        } else {
+            long highPart = upperSum >> (LOW_BIT_COUNT - Integer.SIZE);
+            addTwoParts(0, highPart, wrappedSum - (highPart << LOW_BIT_COUNT), rowCount);
+        }
+    }
+
     private void addSmallLongs(int[] groupIds, long[] values, boolean isTagged, int rowCount) {
         int from = 0;
         if (groupCount <= ArrayKernels.MAX_MASKED_GROUP_COUNT && rowCount >= MIN_MASKED_ROW_COUNT) {
@@ -251,9 +279,9 @@ final class ExactSumAccumulator implements Accumulator {
         } else if (value == LongVector.NUMERIC_NAN && isNumeric) {
             addToRemainder(groupId, Numeric.NAN, count);
         } else {
-            addToRemainder(groupId, toNumeric(cells[offset]), cells[offset + 1]);
-            cells[offset] = value;
-            cells[offset + 1] = count;
+            long carry = (cells[offset] >> LOW_BIT_COUNT) + (value >> LOW_BIT_COUNT);
+            cells[offset] &= LOW_MASK;
+            addTwoParts(groupId, carry, value & LOW_MASK, count);
         }
     }
 
@@ -310,6 +338,14 @@ final class ExactSumAccumulator implements Accumulator {
         return count;
     }
 
+    /** Returns the unscaled sums of groups if they are all longs of one scale, and otherwise null. */
+    @Nullable
+    LongVector findLongSums(int firstGroupId, int count) {
+        return hasOnlyLongSums() && readSums(firstGroupId, count, DataType.NUMERIC) instanceof LongVector sums
+                ? sums
+                : null;
+    }
+
     /** Returns the sum, or null if the group has no value. */
     @Nullable
     Numeric findSum(int groupId) {
@@ -319,7 +355,7 @@ final class ExactSumAccumulator implements Accumulator {
                 remainder == null ? null : remainder.sum);
         Numeric highSum = highParts == null ? null : highParts.findSum(groupId);
         if (highSum != null) {
-            sum = addSums(sum, highSum.multiply(Numeric.of(1L << (Byte.SIZE * NumericVectors.LOW_PART_BYTES))));
+            sum = addSums(sum, highSum.multiply(Numeric.of(1L << LOW_BIT_COUNT)));
         }
         for (ExactSumAccumulator other : otherScales) {
             sum = other == null ? sum : addSums(sum, other.findSum(groupId));

@@ -2,6 +2,7 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Numeric;
+import io.livemirror.core.type.QuotientBuilder;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.ColumnVector;
@@ -86,9 +87,39 @@ final class ExactVarianceAccumulator implements Accumulator {
 
     @Override
     public ColumnVector computeResults(int firstGroupId, int count) {
-        @Nullable Object[] results = new Object[count];
-        Arrays.setAll(results, index -> computeResult(firstGroupId + index));
-        return Values.createVector(DataType.NUMERIC, results, count);
+        LongVector longSums = sums.findLongSums(firstGroupId, count);
+        LongVector longSquares = longSums == null ? null : squareSums.findLongSums(firstGroupId, count);
+        QuotientBuilder results = new QuotientBuilder(count);
+        for (int index = 0; index < count; index++) {
+            if (longSums == null
+                    || longSquares == null
+                    || longSquares.scale() != 2 * longSums.scale()
+                    || !tryAppendResult(
+                            sums.getCount(firstGroupId + index),
+                            longSums.values()[index],
+                            longSquares.values()[index],
+                            longSquares.scale(),
+                            results)) {
+                results.appendValue(computeResult(firstGroupId + index));
+            }
+        }
+        return results.build();
+    }
+
+    private boolean tryAppendResult(long count, long sum, long squareSum, int scale, QuotientBuilder results) {
+        // The squared sum is at most this product, so it fits a long too.
+        if (count < 2
+                || count > Integer.MAX_VALUE
+                || Math.multiplyHigh(count, squareSum) != 0
+                || count * squareSum < 0) {
+            return false;
+        }
+        long numerator = count * squareSum - sum * sum;
+        long denominator = count * (function.isPopulationStatistic() ? count : count - 1);
+        return numerator > 0
+                && (function.isStandardDeviation()
+                        ? results.tryAppendRootOfQuotient(numerator, scale, denominator)
+                        : results.tryAppendQuotient(numerator, scale, denominator, 0));
     }
 
     private @Nullable Numeric computeResult(int groupId) {

@@ -15,6 +15,7 @@ import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.FilterSink;
 import io.livemirror.execution.operator.GroupingSetSink;
 import io.livemirror.execution.operator.KeyColumns;
+import io.livemirror.execution.operator.KeyFilterSink;
 import io.livemirror.execution.operator.LimitOperator;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.PartitionedRows;
@@ -180,7 +181,9 @@ public final class PlanExecutor {
                 run.outputMorsels(MorselSource.ofBatches(
                         runtime.task().callBlocking(() -> getGateway().readVirtualTable(scan.qualifiedName()))));
             case CteScan scan ->
-                run.outputMorsels(run.scope().getCte(scan.cteId()).getMorsels());
+                context.runPipeline(
+                        run.scope().getCte(scan.cteId()).getMorsels(),
+                        KeyFilterSink.applyFilters(run.filters(), run.sinks()));
             case TableFunction function -> {
                 Expression.Call call =
                         run.scope().bindNode(function, TableFunction.class).call();

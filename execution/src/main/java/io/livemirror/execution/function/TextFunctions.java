@@ -90,11 +90,24 @@ final class TextFunctions {
         }
         registry.addKernel("hashtext(text) int4", (_, _) -> RowKernels.fromSliceFunction(TextHash::hashText));
         for (String name : List.of("position", "strpos")) {
-            registry.addFunction(name + "(text, text) int4", row -> {
-                int index = findText(row.getString(0), row.getString(1), 0);
-                return index < 0 ? 0L : row.getString(0).codePointCount(0, index) + 1L;
-            });
+            registry.addKernel(name + "(text, text) int4", (_, _) -> TextFunctions::findPositions);
         }
+    }
+
+    private static ColumnVector findPositions(ColumnVector[] arguments, int rowCount) {
+        BytesVector texts = Vectors.toBytes(arguments[0], rowCount);
+        BytesVector targets = Vectors.toBytes(arguments[1], rowCount);
+        boolean[] nulls = RowKernels.mergeNulls(texts, targets, rowCount);
+        long[] positions = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            int start = texts.starts()[row];
+            int index = nulls != null && nulls[row]
+                    ? -1
+                    : new SubstringSearch(targets.copyValue(row), false)
+                            .findFirst(texts.data(), start, start + texts.lengths()[row]);
+            positions[row] = index < 0 ? 0 : Utf8.countCodePoints(texts.data(), start, index - start) + 1L;
+        }
+        return new LongVector(positions, nulls);
     }
 
     private static void registerSlices(FunctionRegistry registry) {

@@ -16,7 +16,7 @@ import org.agrona.collections.IntArrayList;
  * Chooses the rows of a TABLESAMPLE by hashing their ids. A sample is therefore the same on every replica, and flushes and rewrites do
  * not change it. SYSTEM hashes ranges of ids, so it reads few blocks.
  */
-record RowSampler(boolean isByBlock, double fraction, long seed) {
+record RowSampler(boolean isByBlock, double fraction, long seed, int rowInterval) {
     private static final int RANGE_SHIFT = 8;
 
     /** The expressions of {@code sample} have been folded. */
@@ -41,7 +41,8 @@ record RowSampler(boolean isByBlock, double fraction, long seed) {
                 fraction,
                 KeyHashes.hashLong(KeyHashes.hashLong(seed.longValue() + 1)
                         + ((long) sample.salt() << Integer.SIZE)
-                        + source.id()));
+                        + source.id()),
+                sample.rowInterval());
     }
 
     RowGroupView sampleRows(RowGroupView view) {
@@ -50,6 +51,17 @@ record RowSampler(boolean isByBlock, double fraction, long seed) {
 
     private boolean isChosen(long id) {
         return (KeyHashes.hashLong(KeyHashes.hashLong(id) + seed) >>> 11) * 0x1p-53 < fraction;
+    }
+
+    private BitSet chooseOnePerInterval(int firstRow, int rowCount) {
+        BitSet rows = new BitSet(rowCount);
+        for (int start = firstRow - firstRow % rowInterval; start < firstRow + rowCount; start += rowInterval) {
+            int row = start + Math.floorMod(KeyHashes.hashLong(start + seed), rowInterval);
+            if (row >= firstRow) {
+                rows.set(row - firstRow);
+            }
+        }
+        return rows;
     }
 
     private int[] listRanges(RowGroupView view) {
@@ -95,6 +107,9 @@ record RowSampler(boolean isByBlock, double fraction, long seed) {
                     chosen.set(
                             Math.clamp(bounds[index] - firstRow, 0, rowCount),
                             Math.clamp(bounds[index + 1] - firstRow, 0, rowCount));
+                }
+                if (sampler.rowInterval > 1) {
+                    chosen.and(sampler.chooseOnePerInterval(firstRow, rowCount));
                 }
             } else {
                 long[] rowIds = view.getRowIds(Vectors.createRange(firstRow, rowCount));

@@ -58,14 +58,15 @@ public final class Distributor {
     /** A filter can keep this many times its estimate, and a needless exchange costs less than a missing one. */
     private static final int MAX_ESTIMATE_ERROR = 10;
 
-    private final CardinalityEstimator estimator = new CardinalityEstimator();
+    private final CardinalityEstimator estimator;
     private final boolean hasSingleSource;
     private final boolean hasLevel3;
 
     private final long minExchangeRowCount;
 
     /** {@code minExchangeRowCount} is the estimated input from which an operator finishes on all nodes. */
-    public Distributor(int sourceCount, long minExchangeRowCount, boolean hasLevel3) {
+    public Distributor(int sourceCount, long minExchangeRowCount, boolean hasLevel3, CardinalityEstimator estimator) {
+        this.estimator = estimator;
         this.hasLevel3 = hasLevel3;
         this.minExchangeRowCount = minExchangeRowCount;
         hasSingleSource = sourceCount == 1;
@@ -191,12 +192,17 @@ public final class Distributor {
         long maxGroupCount = minExchangeRowCount / GATHERED_ROW_DIVISOR;
         if (keys.isEmpty()
                 || !isLarge(rows)
-                || (estimator.findMaxGroupCount(keys) <= (double) maxGroupCount
+                || (estimator.estimateMaxGroupCount(rows, keys) <= (double) maxGroupCount
                         && aggregate.calls().stream()
                                 .noneMatch(call -> AggregateFunctions.hasLargeState(call.name())))) {
             return RowDistribution.ofGateway(LogicalNode.of(twoPhase, gatherRows(input)));
         }
-        Exchange exchange = new Exchange(keys, input.nodeKeys().findShardKey(keys), maxGroupCount, 0);
+        boolean hasManySampledGroups = rows.listOperators().stream()
+                        .anyMatch(operator -> operator instanceof Scan scan
+                                && scan.statistics().sample() != null)
+                && estimator.estimateGroupCount(rows, keys) > 1.5 * (double) maxGroupCount;
+        Exchange exchange =
+                new Exchange(keys, input.nodeKeys().findShardKey(keys), hasManySampledGroups ? 0 : maxGroupCount, 0);
         return input.withExchangedPlan(
                 LogicalNode.of(twoPhase, LogicalNode.of(exchange, input.plan())),
                 input.nodeKeys().applyExchange(exchange, outputKeys));
@@ -308,7 +314,7 @@ public final class Distributor {
         }
         boolean prefersBroadcast = left.isDistributed()
                 && join.type().canReplicateRight()
-                && !readsCommonTable(rightInput)
+                && !readsRecursiveTable(rightInput)
                 && isBroadcastCheaper(leftInput, rightInput);
         long probeRowCount = (long) estimator.estimateRowCount(leftInput);
         JoinExchanges exchanges = new JoinExchanges(join, left, right);
@@ -348,7 +354,8 @@ public final class Distributor {
                 || buildRowCount * ExchangeJoin.REPLICATION_COST_RATIO <= estimator.estimateRowCount(probe);
     }
 
-    private static boolean readsCommonTable(LogicalNode plan) {
-        return plan.listOperators().stream().anyMatch(CteScan.class::isInstance);
+    private boolean readsRecursiveTable(LogicalNode plan) {
+        return plan.listOperators().stream()
+                .anyMatch(operator -> operator instanceof CteScan scan && !estimator.hasDefinition(scan));
     }
 }

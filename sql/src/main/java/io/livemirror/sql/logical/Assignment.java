@@ -4,6 +4,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expressions;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Defines {@code column} as {@code value}. */
 public record Assignment(ColumnReference column, Expression value) {
@@ -13,6 +14,13 @@ public record Assignment(ColumnReference column, Expression value) {
 
     public static List<Expression> getValues(List<Assignment> assignments) {
         return assignments.stream().map(Assignment::value).toList();
+    }
+
+    /** Assigns each of {@code values} to the column at its index. */
+    public static List<Assignment> pairValues(List<ColumnReference> columns, List<? extends Expression> values) {
+        return IntStream.range(0, values.size())
+                .mapToObj(index -> new Assignment(columns.get(index), values.get(index)))
+                .toList();
     }
 
     /** Replaces each assigned column in {@code expression} with its value. */

@@ -19,6 +19,8 @@ import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Aggregate calls that are computed over finer groups first, and then combined.
@@ -103,6 +105,66 @@ record AggregateDecomposition(
         if (needsRowCount) {
             lowerCalls.add(AggregateInvocation.of(rowCount, "count", List.of()));
         }
+    }
+
+    /** Moves each FILTER and each outermost CASE that reads {@code columns} to the upper level, whose input has those. */
+    void deferConditions(ColumnSet columns, ColumnAllocator allocator) {
+        List<AggregateInvocation> calls = List.copyOf(lowerCalls);
+        lowerCalls.clear();
+        for (int index = 0; index < calls.size(); index++) {
+            AggregateInvocation lower = calls.get(index);
+            Expression upperFilter = lower.filter() != null && columns.isReadBy(lower.filter()) ? lower.filter() : null;
+            Function<List<Expression>, Expression> partial = arguments -> findOrAddLowerCall(
+                    new AggregateInvocation(
+                            lower.column(),
+                            lower.name(),
+                            arguments,
+                            false,
+                            upperFilter == null ? lower.filter() : null,
+                            List.of()),
+                    allocator);
+            // Without its FILTER, a CASE could fail on a row that it never saw.
+            Expression argument = lower.filter() == null
+                            && lower.arguments().size() == 1
+                            && lower.arguments().getFirst() instanceof Expression.Case conditional
+                            && columns.isReadBy(conditional)
+                            && Stream.concat(
+                                            conditional.branches().stream().map(Expression.When::result),
+                                            Stream.of(conditional.otherwise()))
+                                    .allMatch(result -> !Expressions.containsNode(
+                                                    result,
+                                                    part -> Expressions.isFallibleOperation(part)
+                                                            && ColumnSet.of(part)
+                                                                    .isEmpty())
+                                            && AggregateFunctions.getResultType(lower.name(), List.of(result.type()))
+                                                    .equals(lower.column().type()))
+                    ? new Expression.Case(
+                            conditional.branches().stream()
+                                    .map(branch -> new Expression.When(
+                                            branch.condition(), partial.apply(List.of(branch.result()))))
+                                    .toList(),
+                            partial.apply(List.of(conditional.otherwise())),
+                            lower.column().type())
+                    : partial.apply(lower.arguments());
+            AggregateInvocation upper = upperCalls.get(index);
+            upperCalls.set(
+                    index,
+                    new AggregateInvocation(
+                            upper.column(), upper.name(), List.of(argument), false, upperFilter, List.of()));
+        }
+    }
+
+    private Expression findOrAddLowerCall(AggregateInvocation call, ColumnAllocator allocator) {
+        if (call.arguments().stream().anyMatch(argument -> argument instanceof Literal literal && literal.isNull())) {
+            return Literal.ofNull(call.column().type());
+        }
+        for (AggregateInvocation existing : lowerCalls) {
+            if (existing.equals(call.withColumn(existing.column()))) {
+                return existing.column();
+            }
+        }
+        lowerCalls.add(call.withColumn(allocator.allocateColumn(call.column().type())));
+        return lowerCalls.getLast().column();
     }
 
     /** Returns the result of {@code call} over one row, or null if it ignores the row. */

@@ -19,7 +19,7 @@ final class BarrierSafety {
     /** No later clock or other time zone moves a timestamp of this magnitude out of range. */
     private static final long MAX_SAFE_MICROS = TimeUnit.DAYS.toMicros(365 * 3000);
 
-    private static final EvaluationContext CLOCK_CONTEXT = new EvaluationContext() {
+    static final EvaluationContext CLOCK_CONTEXT = new EvaluationContext() {
         @Override
         public ZoneId getTimeZone() {
             return ZoneOffset.UTC;

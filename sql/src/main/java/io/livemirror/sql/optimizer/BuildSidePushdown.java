@@ -16,12 +16,15 @@ import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
 import io.livemirror.sql.logical.LogicalOperator.Join;
+import io.livemirror.sql.logical.OperatorRewriter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
-/** Computes grouping keys and compared values that read only the hash table of a join once per row of that table, instead of once per match. */
+/** Computes grouping keys, aggregates' operands and compared values that read only the hash table of a join once per row of that table, instead of once per match. */
 record BuildSidePushdown(ColumnAllocator allocator, CardinalityEstimator estimator) {
     private static final double MIN_MATCHES_PER_ROW = 2;
     /** These cannot fail on a row without a match, and their result is not much longer than their argument. */
@@ -32,7 +35,8 @@ record BuildSidePushdown(ColumnAllocator allocator, CardinalityEstimator estimat
 
     LogicalNode pushExpressions(LogicalNode plan) {
         return plan.rewriteBottomUp(node -> switch (node.getOperator()) {
-            case Aggregate aggregate when node.getInput().getOperator() instanceof Join -> pushKeys(aggregate, node);
+            case Aggregate aggregate
+            when node.getInput().getOperator() instanceof Join -> pushValues(aggregate, node.getInput());
             case Join join
             when node.getSecondInput().listOperators().stream().anyMatch(Aggregate.class::isInstance) ->
                 pushOperands(join, node);
@@ -40,19 +44,29 @@ record BuildSidePushdown(ColumnAllocator allocator, CardinalityEstimator estimat
         });
     }
 
-    private LogicalNode pushKeys(Aggregate aggregate, LogicalNode node) {
-        LogicalNode join = node.getInput();
-        List<Assignment> pushed = aggregate.keys().stream()
-                .filter(key -> key.value() instanceof Call && cannotFail(key.value()) && isRepeated(key.value(), join))
-                .toList();
-        List<Assignment> keys = aggregate.keys().stream()
-                .map(key -> pushed.contains(key) ? allocator.createKey(key.column()) : key)
-                .toList();
-        return pushed.isEmpty()
-                ? node
-                : LogicalNode.of(
-                        new Aggregate(keys, aggregate.calls()),
-                        join.withInputs(join.getInput(), join.getSecondInput().addColumns(pushed)));
+    private LogicalNode pushValues(Aggregate aggregate, LogicalNode input) {
+        if (!(input.getOperator() instanceof Join join)
+                || input.isDependentJoin()
+                || (join.type() != JoinType.INNER && join.type() != JoinType.LEFT)) {
+            return LogicalNode.of(aggregate, input);
+        }
+        Map<Expression, Assignment> pushed = new LinkedHashMap<>();
+        LogicalNode lower = pushValues(
+                (Aggregate)
+                        OperatorRewriter.mapExpressions(aggregate, value -> replaceBuildValues(value, input, pushed)),
+                input.getInput());
+        return lower.withInputs(
+                input.withInputs(lower.getInput(), input.getSecondInput().addColumns(List.copyOf(pushed.values()))));
+    }
+
+    private Expression replaceBuildValues(Expression value, LogicalNode join, Map<Expression, Assignment> pushed) {
+        if (value instanceof ColumnReference
+                || !join.getSecondInput().getOutputColumns().isReadBy(value)) {
+            return value;
+        }
+        return cannotFail(value) && isRepeated(value, join)
+                ? pushed.computeIfAbsent(value, allocator::createAssignment).column()
+                : Expressions.mapChildren(value, child -> replaceBuildValues(child, join, pushed));
     }
 
     private LogicalNode pushOperands(Join join, LogicalNode node) {
@@ -95,8 +109,12 @@ record BuildSidePushdown(ColumnAllocator allocator, CardinalityEstimator estimat
     }
 
     private static boolean cannotFail(Expression expression) {
+        if (!Expressions.isFallibleOperation(expression)) {
+            return !(expression instanceof Expression.OuterReference)
+                    && Expressions.getChildren(expression).stream().allMatch(BuildSidePushdown::cannotFail);
+        }
         if (!(expression instanceof Call call) || call.arguments().isEmpty()) {
-            return expression instanceof ColumnReference;
+            return false;
         }
         Expression first = call.arguments().getFirst();
         Expression last = call.arguments().getLast();

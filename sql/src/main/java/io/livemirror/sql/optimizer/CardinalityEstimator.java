@@ -1,9 +1,9 @@
 package io.livemirror.sql.optimizer;
 
-import io.livemirror.core.schema.TableSchema;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.Comparison;
+import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.ast.Query.SetOperator;
@@ -26,9 +26,7 @@ import io.livemirror.sql.logical.LogicalOperator.SetOperation;
 import io.livemirror.sql.logical.LogicalOperator.TableFunction;
 import io.livemirror.sql.logical.LogicalOperator.Values;
 import io.livemirror.sql.logical.LogicalOperator.With;
-import io.livemirror.sql.logical.OperatorRewriter;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,28 +34,36 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Estimates row counts. Estimating a node also records what is known about the columns that it defines. */
+/** Estimates the row counts of plans, and their distinct values by tracing those to table scans. */
 public final class CardinalityEstimator {
     private static final double DEFAULT_ROW_COUNT = 100;
     private static final double DEFAULT_GROUP_COUNT = 100;
+
     /** HAVING usually selects outliers. */
     private static final double HAVING_SELECTIVITY = 0.05;
 
-    private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.1;
-    /** The keys of one join are usually correlated, so each after the most selective one removes few rows. */
-    private static final double MAX_SECONDARY_KEY_VALUE_COUNT = 30;
+    /** Expressions over the output of {@code node}. */
+    private record Projection(LogicalNode node, List<Expression> values) {}
 
-    /** A leading column of a composite primary key repeats, however wide its range is. */
-    private static final double MIN_ROWS_PER_KEY_PREFIX = 4;
+    private record DistinctRequest(Projection projection, double defaultCount) {}
 
     private final IdentityHashMap<LogicalNode, Double> rowCounts = new IdentityHashMap<>();
-    private final Map<Integer, ColumnEstimate> columns = new HashMap<>();
-    /** The fraction of each column's distinct values that remains after the filters on that column. */
-    private final Map<Integer, Double> remainingFractions = new HashMap<>();
+    private final IdentityHashMap<LogicalNode, ScanEstimate> scansByNode = new IdentityHashMap<>();
 
-    private final Map<Integer, Double> commonTableRowCounts = new HashMap<>();
-    private final FilterSelectivity filters = new FilterSelectivity(this::getColumn);
+    /** By the scan's columns and conjuncts, which outlast the nodes that rewrites replace. */
+    private final Map<List<Object>, ScanEstimate> scans = new HashMap<>();
+
+    private final Map<DistinctRequest, Double> distinctCounts = new HashMap<>();
+    private final Map<Set<ValueOrigin>, Double> matchingFractions = new HashMap<>();
+    private final Map<Integer, Projection> commonTables = new HashMap<>();
+
+    /** For a column that is joined to a unique key, the number of that key's values. */
+    private final Map<Expression, Double> foreignKeyCounts = new HashMap<>();
 
     public double estimateRowCount(LogicalNode node) {
         Double cached = rowCounts.get(node);
@@ -66,47 +72,124 @@ public final class CardinalityEstimator {
         }
         double rowCount = Math.clamp(computeRowCount(node), 1, Long.MAX_VALUE);
         rowCounts.put(node, rowCount);
-        OperatorRewriter.getDefinedColumns(node.getOperator())
-                .forEach(column -> columns.putIfAbsent(column.index(), ColumnEstimate.ofUnknownValues(rowCount)));
         return rowCount;
     }
 
-    /** Records the size of a WITH query, for the estimates of its scans. */
+    /** Records the definition of a WITH query, for the estimates of its scans. */
     public void recordCommonTable(With with, LogicalNode definition) {
-        commonTableRowCounts.put(with.cteId(), estimateRowCount(definition));
+        commonTables.put(with.cteId(), new Projection(definition, with.values()));
+    }
+
+    void recordCommonTables(LogicalNode plan) {
+        if (plan.getOperator() instanceof With with) {
+            recordCommonTable(with, plan.getInput());
+        }
+        plan.getInputs().forEach(this::recordCommonTables);
+    }
+
+    /** Returns false for the scan of a recursive query's previous iteration, whose size is unknown. */
+    public boolean hasDefinition(CteScan scan) {
+        return commonTables.containsKey(scan.cteId());
+    }
+
+    /** Returns the groups of {@code keys} in {@code node}, assuming that a value without statistics is unique. */
+    public double estimateMaxGroupCount(LogicalNode node, List<Expression> keys) {
+        return estimateDistinctCount(node, keys, Double.MAX_VALUE);
+    }
+
+    /** Assumes few values if there are no statistics. */
+    public double estimateGroupCount(LogicalNode node, List<Expression> keys) {
+        return estimateDistinctCount(node, keys, DEFAULT_GROUP_COUNT);
+    }
+
+    /** Returns the number of integers in a column's range, or infinity if that is unknown. */
+    double findRangeSize(LogicalNode node, ColumnReference column) {
+        ColumnEstimate estimate = findOrigin(node, column).getColumn();
+        return estimate.minimum() > estimate.maximum()
+                ? Double.POSITIVE_INFINITY
+                : estimate.maximum() - estimate.minimum() + 1;
+    }
+
+    /** Assumes that columns without statistics that are joined to a unique key are foreign keys, with as many values. */
+    void recordEquivalence(List<ValueOrigin> equalValues) {
+        equalValues.stream()
+                .filter(ValueOrigin::isUniqueKey)
+                .mapToDouble(origin -> origin.getColumn().tableRowCount())
+                .max()
+                .ifPresent(keyCount -> equalValues.forEach(origin -> foreignKeyCounts.put(origin.value(), keyCount)));
+    }
+
+    /** Returns the inverse of the fraction of the pairs in which two values are equal. */
+    double estimateJoinValueCount(ValueOrigin left, ValueOrigin right) {
+        double valueCount = estimateTableValueCount(left, right);
+        // The joins below an aggregation have often selected the same values that the other input has.
+        return left.groupedCount() == null && right.groupedCount() == null
+                ? valueCount
+                : Math.min(valueCount, Math.max(left.estimateDistinctCount(), right.estimateDistinctCount()));
+    }
+
+    private double estimateTableValueCount(ValueOrigin left, ValueOrigin right) {
+        double fraction = matchingFractions.computeIfAbsent(
+                Set.copyOf(List.of(left, right)), _ -> left.estimateMatchingFraction(right));
+        if (!Double.isNaN(fraction)) {
+            return 1 / fraction;
+        }
+        return Stream.of(left, right)
+                .filter(origin -> origin.isUniqueKey() || !(left.isUniqueKey() || right.isUniqueKey()))
+                .mapToDouble(origin -> origin.getColumn()
+                                .getDistinctCount(foreignKeyCounts.getOrDefault(origin.value(), Double.MAX_VALUE))
+                        * origin.estimateRemainingFraction())
+                .reduce(1, Math::max);
+    }
+
+    ValueOrigin findOrigin(LogicalNode node, Expression value) {
+        Projection current = new Projection(node, List.of(value));
+        double maxCount = Double.MAX_VALUE;
+        Double groupedCount = null;
+        for (Projection next = traceToInput(current); next != null; next = traceToInput(current)) {
+            if (current.node.getOperator() instanceof Aggregate && groupedCount == null) {
+                maxCount = estimateRowCount(current.node);
+                groupedCount = estimateMaxGroupCount(current.node, current.values);
+            }
+            current = next;
+        }
+        ScanEstimate scan = findScan(current.node);
+        return new ValueOrigin(
+                current.values.getFirst(),
+                scan,
+                Math.min(maxCount, scan == null ? estimateRowCount(current.node) : scan.getTableRowCount()),
+                groupedCount);
     }
 
     private double computeRowCount(LogicalNode node) {
+        ScanEstimate table = findScan(node);
+        if (table != null) {
+            return table.getRowCount();
+        }
         double inputRowCount = node.getInputs().isEmpty() ? DEFAULT_ROW_COUNT : estimateRowCount(node.getInput());
         return switch (node.getOperator()) {
-            case Scan scan -> estimateScan(scan);
             case Values values -> values.rows().size();
-            case CteScan scan -> commonTableRowCounts.getOrDefault(scan.cteId(), DEFAULT_ROW_COUNT);
-            case Filter filter ->
-                inputRowCount
-                        * (node.getInput().getOperator() instanceof Aggregate
-                                ? HAVING_SELECTIVITY
-                                : estimateFilter(filter));
-            case Compute compute -> {
-                compute.assignments().stream()
-                        .filter(assignment -> assignment.value() instanceof ColumnReference)
-                        .forEach(assignment -> columns.put(assignment.column().index(), getColumn(assignment.value())));
-                yield inputRowCount;
+            case CteScan scan -> {
+                Projection definition = commonTables.get(scan.cteId());
+                yield definition == null ? DEFAULT_ROW_COUNT : estimateRowCount(definition.node);
             }
-            case Aggregate aggregate -> estimateGroups(aggregate.keys(), inputRowCount);
+            case Filter filter -> inputRowCount * estimateFilter(filter, node.getInput());
+            case Aggregate aggregate -> estimateGroupCount(node.getInput(), Assignment.getValues(aggregate.keys()));
             case GroupingSets sets -> inputRowCount * sets.sets().size();
             case Join join ->
-                estimateJoin(join.type(), inputRowCount, estimateRowCount(node.getSecondInput()), join.conjuncts());
+                new JoinSelectivity(this, node.getInputs())
+                        .estimateJoin(
+                                join.type(), inputRowCount, estimateRowCount(node.getSecondInput()), join.conjuncts());
             case Limit limit
             when limit.limit() instanceof Literal count && !count.isNull() ->
+                Math.min(inputRowCount, (double) count.longValue());
+            case LogicalOperator.TopN topN
+            when topN.offset() == null && topN.limit() instanceof Literal count && !count.isNull() ->
                 Math.min(inputRowCount, (double) count.longValue());
             case TableFunction _, RecursiveUnion _ -> inputRowCount * DEFAULT_ROW_COUNT;
             case SetOperation operation
             when operation.kind() == SetOperator.UNION ->
                 node.getInputs().stream().mapToDouble(this::estimateRowCount).sum();
-            case LogicalOperator.TopN topN
-            when topN.offset() == null && topN.limit() instanceof Literal count && !count.isNull() ->
-                Math.min(inputRowCount, (double) count.longValue());
             case With with -> {
                 recordCommonTable(with, node.getInput());
                 yield estimateRowCount(node.getSecondInput());
@@ -116,175 +199,197 @@ public final class CardinalityEstimator {
         };
     }
 
-    private double estimateScan(Scan scan) {
-        TableSchema schema = scan.table().schema();
-        double rowCount = Math.max(1, (double) scan.statistics().rowCount());
-        List<ColumnReference> primaryKey = scan.findColumns(schema.keyColumnIds());
-        for (int index = 0; index < schema.columns().size(); index++) {
-            ColumnReference column = scan.columns().get(index);
-            ColumnEstimate estimate = ColumnEstimate.ofTableColumn(
-                    column.type(),
-                    scan.statistics()
-                            .columnRanges()
-                            .get(schema.columns().get(index).id()),
-                    rowCount);
-            if (primaryKey.contains(column) && !primaryKey.getLast().equals(column)) {
-                estimate = estimate.withDistinctCount(
-                        Math.min(estimate.distinctCount(), rowCount / MIN_ROWS_PER_KEY_PREFIX));
-            }
-            // A key that repeats in every source has fewer values than the table has rows.
-            double keyCount = primaryKey.size() == 1 ? estimate.getDistinctCount(rowCount) : rowCount;
-            columns.put(
-                    column.index(),
-                    primaryKey.contains(column) ? estimate.withUniqueKey(primaryKey, keyCount) : estimate);
+    private @Nullable ScanEstimate findScan(LogicalNode node) {
+        List<Expression> conjuncts = node.getOperator() instanceof Filter filter ? filter.conjuncts() : List.of();
+        return (conjuncts.isEmpty() ? node : node.getInput()).getOperator() instanceof Scan scan
+                ? scansByNode.computeIfAbsent(
+                        node,
+                        _ -> scans.computeIfAbsent(
+                                List.of(scan.columns(), Set.copyOf(conjuncts)), _ -> new ScanEstimate(scan, conjuncts)))
+                : null;
+    }
+
+    private double estimateFilter(Filter filter, LogicalNode input) {
+        if (input.getOperator() instanceof Aggregate) {
+            return HAVING_SELECTIVITY;
         }
-        // Other join keys usually determine the source, so an equality of sources removes no further rows.
-        columns.put(scan.getSourceColumn().index(), new ColumnEstimate(1, 1, 0, rowCount, List.of()));
-        return rowCount;
-    }
-
-    private double estimateFilter(Filter filter) {
-        filter.conjuncts().stream()
-                .map(PredicateInference::findRestrictedColumn)
-                .filter(Objects::nonNull)
-                .distinct()
-                .forEach(column -> {
-                    List<Expression> restrictions = filter.conjuncts().stream()
-                            .filter(conjunct -> column.equals(PredicateInference.findRestrictedColumn(conjunct)))
-                            .toList();
-                    remainingFractions.put(column.index(), filters.estimateConjuncts(restrictions));
-                });
-        return filters.estimateConjuncts(filter.conjuncts());
-    }
-
-    private double estimateGroups(List<Assignment> keys, double inputRowCount) {
-        double keyCount = keys.stream()
-                .mapToDouble(key -> estimateDistinctCount(key.value()))
-                .reduce(1, (left, right) -> left * right);
-        return Math.min(inputRowCount, keyCount);
-    }
-
-    /** Returns the number of integers in a column's range, or infinity if that is unknown. */
-    double findRangeSize(ColumnReference column) {
-        ColumnEstimate estimate = getColumn(column);
-        return estimate.minimum() > estimate.maximum()
-                ? Double.POSITIVE_INFINITY
-                : estimate.maximum() - estimate.minimum() + 1;
-    }
-
-    /** Assumes few values if there are no statistics. */
-    double estimateDistinctCount(Expression value) {
-        return getColumn(value).getDistinctCount(DEFAULT_GROUP_COUNT) * getRemainingFraction(value);
-    }
-
-    /** Returns the most groups that the statistics allow for {@code keys}, whose input this estimator has seen. */
-    public double findMaxGroupCount(List<Expression> keys) {
-        double groupCount = 1;
-        for (int columnId : ColumnSet.of(keys).getIds()) {
-            groupCount *= columns.getOrDefault(columnId, ColumnEstimate.UNKNOWN).getDistinctCount(Double.MAX_VALUE);
-        }
-        return groupCount;
-    }
-
-    /** Estimates the groups of one input of {@code join}. A join key without statistics is assumed to be a foreign key. */
-    double estimateJoinGroups(List<Assignment> keys, LogicalNode join, LogicalNode input) {
-        join.getInputs().forEach(this::estimateRowCount);
-        double keyCount = 1;
-        for (Assignment key : keys) {
-            double valueCount = estimateGroups(List.of(key), Double.MAX_VALUE);
-            for (Expression conjunct : OperatorRewriter.getExpressions(join.getOperator())) {
-                List<ColumnReference> pair = JoinConditions.getEqualColumns(conjunct);
-                if (pair.contains(key.column()) && getColumn(key.value()).distinctCount() == 0) {
-                    valueCount = Math.min(getJoinValueCount(pair.getFirst()), getJoinValueCount(pair.getLast()));
-                }
-            }
-            keyCount *= valueCount;
-        }
-        return Math.min(keyCount, estimateRowCount(input));
-    }
-
-    /** Assumes that columns without statistics that are joined to a unique key are foreign keys, with as many values. */
-    void recordEquivalence(Collection<ColumnReference> equalColumns) {
-        double keyCount = equalColumns.stream()
-                .map(this::getColumn)
-                .filter(column -> column.uniqueKey().size() == 1)
-                .mapToDouble(ColumnEstimate::tableRowCount)
-                .max()
-                .orElse(0);
-        for (ColumnReference column : equalColumns) {
-            ColumnEstimate estimate = getColumn(column);
-            if (estimate.distinctCount() == 0) {
-                columns.put(column.index(), estimate.withDistinctCount(Math.min(keyCount, estimate.tableRowCount())));
-            }
-        }
-    }
-
-    /** Estimates a join from the estimates of inputs whose columns this estimator has seen. */
-    double estimateJoin(JoinType type, double leftRowCount, double rightRowCount, List<Expression> conjuncts) {
-        double selectivity = estimateJoinSelectivity(conjuncts);
-        double pairCount = leftRowCount * rightRowCount * selectivity;
-        return Math.max(
-                1,
-                switch (type) {
-                    case INNER -> pairCount;
-                    case LEFT -> Math.max(leftRowCount, pairCount);
-                    case RIGHT -> Math.max(rightRowCount, pairCount);
-                    case FULL -> Math.max(Math.max(leftRowCount, rightRowCount), pairCount);
-                    case SINGLE, MARK -> leftRowCount;
-                    case SEMI -> Math.min(leftRowCount, pairCount);
-                    case RIGHT_SEMI -> Math.min(rightRowCount, pairCount);
-                    case ANTI, NULL_AWARE_ANTI ->
-                        Math.max(leftRowCount * MIN_ANTI_JOIN_SELECTIVITY, leftRowCount - pairCount);
-                    case RIGHT_ANTI -> Math.max(rightRowCount * MIN_ANTI_JOIN_SELECTIVITY, rightRowCount - pairCount);
-                });
-    }
-
-    private double estimateJoinSelectivity(List<Expression> conjuncts) {
-        List<List<Expression>> equalities = new ArrayList<>();
+        double selectivity = 1;
         List<Expression> others = new ArrayList<>();
-        for (Expression conjunct : conjuncts) {
-            if (conjunct instanceof Comparison comparison
-                    && comparison.operator().isEquality()) {
-                equalities.add(List.of(comparison.left(), comparison.right()));
-            } else {
+        for (Expression conjunct : filter.conjuncts()) {
+            ValueOrigin origin = findOrigin(input, conjunct);
+            ScanEstimate scan = origin.scan();
+            // The nulls of an outer join are in no sample.
+            double fraction = scan == null
+                            || Expressions.containsNode(
+                                    conjunct,
+                                    part -> part instanceof Expression.IsNull || part instanceof Expression.Coalesce)
+                    ? Double.NaN
+                    : scan.estimateSelectivity(origin.value());
+            if (Double.isNaN(fraction)) {
                 others.add(conjunct);
+            } else {
+                selectivity *= fraction;
             }
         }
-        // Equalities that cover a unique key are assumed to follow a foreign key, so they are not independent.
-        List<Expression> operands = equalities.stream().flatMap(List::stream).toList();
-        ColumnEstimate key = operands.stream()
-                .map(this::getColumn)
-                .filter(column -> !column.uniqueKey().isEmpty() && operands.containsAll(column.uniqueKey()))
-                .max(Comparator.comparingDouble(ColumnEstimate::tableRowCount))
-                .orElse(null);
-        double valueCount = key == null
-                ? 1
-                : key.uniqueKey().stream()
-                        .mapToDouble(this::getRemainingFraction)
-                        .reduce(key.tableRowCount(), (left, right) -> left * right);
-        for (List<Expression> pair : equalities) {
-            if (key == null || Collections.disjoint(pair, key.uniqueKey())) {
-                double pairValueCount = Math.max(getJoinValueCount(pair.getFirst()), getJoinValueCount(pair.getLast()));
-                valueCount = Math.max(valueCount, pairValueCount)
-                        * Math.min(Math.min(valueCount, pairValueCount), MAX_SECONDARY_KEY_VALUE_COUNT);
-            }
+        return selectivity
+                * new FilterSelectivity(value -> findOrigin(input, value).getColumn()).estimateConjuncts(others);
+    }
+
+    private double estimateDistinctCount(LogicalNode node, List<Expression> values, double defaultCount) {
+        DistinctRequest request = new DistinctRequest(
+                new Projection(
+                        node,
+                        values.stream()
+                                .filter(node.getOutputColumns()::isReadBy)
+                                .distinct()
+                                .toList()),
+                defaultCount);
+        Double count = distinctCounts.get(request);
+        if (count == null) {
+            double rowCount = estimateRowCount(node);
+            count = request.projection.values.isEmpty()
+                    ? 1
+                    : Math.clamp(computeDistinctCount(request.projection, defaultCount), 1, rowCount);
+            distinctCounts.put(request, count);
         }
-        return filters.estimateConjuncts(others) / Math.max(1, valueCount);
+        return count;
     }
 
-    private double getJoinValueCount(Expression operand) {
-        return Math.max(1, getColumn(operand).getDistinctCount(Double.MAX_VALUE) * getRemainingFraction(operand));
+    private double computeDistinctCount(Projection projection, double defaultCount) {
+        LogicalNode node = projection.node;
+        List<Expression> values = projection.values;
+        ScanEstimate scan = findScan(node);
+        if (scan != null) {
+            return scan.estimateDistinctCount(values, value -> foreignKeyCounts.getOrDefault(value, defaultCount));
+        } else if (node.getOperator() instanceof Join join) {
+            double leftCount = estimateJoinedCount(join, node, 0, values, defaultCount);
+            double rightCount = estimateJoinedCount(join, node, 1, values, defaultCount);
+            return Math.max(
+                    Math.max(leftCount, rightCount),
+                    -leftCount * rightCount * Math.expm1(-estimateRowCount(node) / leftCount / rightCount));
+        }
+        Projection input = traceToInput(projection);
+        if (input != null) {
+            double count = estimateDistinctCount(input.node, input.values, defaultCount);
+            double ratio = estimateRowCount(node) / estimateRowCount(input.node);
+            return node.getOperator() instanceof SetOperation
+                    ? count * Math.sqrt(ratio)
+                    : estimateRemainingCount(count, estimateRowCount(input.node), ratio);
+        }
+        Map<Boolean, List<Expression>> byTraceability = values.stream()
+                .collect(
+                        Collectors.partitioningBy(value -> traceToInput(new Projection(node, List.of(value))) != null));
+        List<Expression> traceable = byTraceability.getOrDefault(true, List.of());
+        return traceable.size() == values.size()
+                ? Double.MAX_VALUE
+                : estimateDistinctCount(node, traceable, defaultCount)
+                        * Math.pow(defaultCount, values.size() - traceable.size());
     }
 
-    private double getRemainingFraction(Expression value) {
-        return value instanceof ColumnReference column ? remainingFractions.getOrDefault(column.index(), 1.0) : 1;
+    /** Estimates the distinct combinations of those {@code values} that come from one input of a join, among its rows that have a match. */
+    private double estimateJoinedCount(
+            Join join, LogicalNode node, int inputIndex, List<Expression> values, double defaultCount) {
+        LogicalNode input = node.getInputs().get(inputIndex);
+        LogicalNode other = node.getInputs().get(1 - inputIndex);
+        List<Expression> ownValues = values.stream()
+                .filter(input.getOutputColumns()::isReadBy)
+                .flatMap(value -> other.getOutputColumns().isReadBy(value)
+                        ? input.listOutputColumns(ColumnSet.of(value)).stream()
+                        : Stream.of(value))
+                .map(Expression.class::cast)
+                .toList();
+        if (ownValues.isEmpty()) {
+            return 1;
+        }
+        List<Comparison> keys = join.conjuncts().stream()
+                .map(conjunct ->
+                        JoinConditions.orientEquality(conjunct, input.getOutputColumns(), other.getOutputColumns()))
+                .filter(Objects::nonNull)
+                .toList();
+        ScanEstimate scan = findScan(input);
+        if (scan == null || keys.size() != 1) {
+            return estimateRemainingCount(
+                    estimateDistinctCount(input, ownValues, defaultCount),
+                    estimateRowCount(input),
+                    estimateRowCount(node) / estimateRowCount(input));
+        }
+        Comparison key = keys.getFirst();
+        ValueOrigin otherKey = findOrigin(other, key.right());
+        ScanEstimate otherScan = otherKey.scan();
+        if (scan.isUniqueKey(key.left()) && !otherKey.isUniqueKey()) {
+            if (values.contains(key.right())) {
+                return 1;
+            }
+            scan = otherScan == null || join.type() != JoinType.INNER
+                    ? scan
+                    : scan.restrictToRange(key.left(), otherScan, otherKey.value());
+        }
+        return estimateRemainingCount(
+                scan.estimateDistinctCount(ownValues, value -> foreignKeyCounts.getOrDefault(value, defaultCount)),
+                scan.getRowCount(),
+                estimateRowCount(node) / scan.getRowCount());
     }
 
-    private ColumnEstimate getColumn(Expression value) {
-        return switch (value) {
-            case ColumnReference column -> columns.getOrDefault(column.index(), ColumnEstimate.UNKNOWN);
-            case Expression.Cast cast -> getColumn(cast.operand());
-            default -> ColumnEstimate.UNKNOWN;
-        };
+    /** Returns how many of {@code distinctCount} values occur in a random {@code fraction} of their rows. */
+    private static double estimateRemainingCount(double distinctCount, double rowCount, double fraction) {
+        return fraction >= 1
+                ? distinctCount
+                : Math.max(1, distinctCount * (1 - Math.pow(1 - fraction, rowCount / distinctCount)));
+    }
+
+    /** Expresses the values in terms of one input. Returns null for a scan with its filter, or if the operator itself produces one of them. */
+    private @Nullable Projection traceToInput(Projection projection) {
+        LogicalNode node = projection.node;
+        return findScan(node) != null
+                ? null
+                : switch (node.getOperator()) {
+                    case Compute compute -> trySubstitute(projection, compute.assignments(), node.getInput());
+                    case Aggregate aggregate -> trySubstitute(projection, aggregate.keys(), node.getInput());
+                    case GroupingSets sets -> trySubstitute(projection, sets.keys(), node.getInput());
+                    case CteScan scan -> {
+                        Projection definition = commonTables.get(scan.cteId());
+                        yield definition == null
+                                        || definition.values.size()
+                                                != scan.columns().size()
+                                ? null
+                                : trySubstitute(
+                                        projection,
+                                        Assignment.pairValues(scan.columns(), definition.values),
+                                        definition.node);
+                    }
+                    case SetOperation operation -> {
+                        LogicalNode largest =
+                                Collections.max(node.getInputs(), Comparator.comparingDouble(this::estimateRowCount));
+                        yield trySubstitute(
+                                projection,
+                                Assignment.pairValues(
+                                        operation.columns(),
+                                        operation
+                                                .inputValues()
+                                                .get(node.getInputs().indexOf(largest))),
+                                largest);
+                    }
+                    case RecursiveUnion _ -> null;
+                    default ->
+                        node.getInputs().reversed().stream()
+                                .map(input -> trySubstitute(projection, List.of(), input))
+                                .filter(Objects::nonNull)
+                                .findFirst()
+                                .orElse(null);
+                };
+    }
+
+    private static @Nullable Projection trySubstitute(
+            Projection projection, List<Assignment> assignments, LogicalNode input) {
+        List<Expression> values = projection.values;
+        if (!assignments.isEmpty()) {
+            if (!values.stream().allMatch(value -> PredicatePushdown.canSubstitute(value, assignments))) {
+                return null;
+            }
+            values = values.stream()
+                    .map(value -> Assignment.substituteValues(value, assignments))
+                    .toList();
+        }
+        return input.getOutputColumns().containsAll(ColumnSet.of(values)) ? new Projection(input, values) : null;
     }
 }

@@ -1,7 +1,9 @@
 package io.livemirror.sql.optimizer;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator;
@@ -17,11 +19,16 @@ import java.util.List;
 
 /**
  * Replaces the scans of a WITH query by its definition, so that predicates reach its tables and it runs beside the
- * data. A definition that aggregates and is read several times is computed once instead.
+ * data. A definition that aggregates, or joins many rows into few, and is read several times is computed once instead.
  */
 record CommonTableInliner(ColumnAllocator allocator) {
     /** Chained definitions that each read the previous one twice would otherwise grow exponentially. */
     private static final int MAX_COPIED_OPERATOR_COUNT = 32;
+
+    /** Materializing a row costs about as much as scanning and joining this many. */
+    private static final int MIN_SCANNED_ROWS_PER_RESULT = 30;
+
+    private static final int MAX_MATERIALIZED_ROW_COUNT = 500_000;
 
     LogicalNode inlineCommonTables(LogicalNode plan) {
         LogicalNode node = plan.mapInputs(this::inlineCommonTables);
@@ -36,7 +43,9 @@ record CommonTableInliner(ColumnAllocator allocator) {
         if (scanCount > 0
                 && (!isRepeatable
                         || Boolean.TRUE.equals(with.materialized())
-                        || (scanCount > 1 && !isCopyable(definition)))) {
+                        || (scanCount > 1
+                                && (!isCopyable(definition)
+                                        || (with.materialized() == null && isCostlyToRepeat(definition)))))) {
             return node;
         }
         return node.getSecondInput()
@@ -59,6 +68,30 @@ record CommonTableInliner(ColumnAllocator allocator) {
                                 || operator.equals(LogicalOperator.Limit.BARRIER)
                                 || operator instanceof Join
                                 || operator instanceof SetOperation);
+    }
+
+    private static boolean isCostlyToRepeat(LogicalNode definition) {
+        List<LogicalOperator> operators = definition.listOperators();
+        if (operators.stream()
+                .anyMatch(operator ->
+                        operator instanceof SetOperation operation && operation.kind() != SetOperator.UNION)) {
+            return true;
+        }
+        if (operators.stream().noneMatch(Join.class::isInstance)
+                || operators.stream()
+                        .anyMatch(operator -> operator instanceof Scan scan
+                                && scan.statistics().sample() == null)) {
+            return false;
+        }
+        try {
+            double rowCount = new CardinalityEstimator()
+                    .estimateRowCount(PredicatePushdown.pushPredicates(ExpressionSimplifier.simplifyPlan(definition)));
+            return rowCount <= MAX_MATERIALIZED_ROW_COUNT
+                    && rowCount * MIN_SCANNED_ROWS_PER_RESULT <= (double) JoinDeferral.findLargestTableSize(definition);
+        } catch (LivemirrorException _) {
+            // The constant that has failed may be in a column that no reader needs.
+            return false;
+        }
     }
 
     private LogicalNode substituteDefinition(CteScan scan, With with, LogicalNode definition, boolean needsCopy) {

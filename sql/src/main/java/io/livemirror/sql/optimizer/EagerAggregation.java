@@ -8,27 +8,36 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
 import io.livemirror.sql.logical.ColumnSet;
+import io.livemirror.sql.logical.JoinConditions;
 import io.livemirror.sql.logical.LogicalNode;
 import io.livemirror.sql.logical.LogicalOperator.Aggregate;
+import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.OperatorRewriter;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates the large input of a join before the join, where that leaves few rows to probe with or to transfer. */
-record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimator) {
+record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimator, OperatorCosts costs) {
     /** The least ratio of input rows to groups that pays for a further aggregation. */
     private static final double MIN_REDUCTION = 5;
     /** More groups than this, and than the join's hash table has rows, would be the plan's largest state. */
     private static final double MAX_SMALL_GROUP_COUNT = 100_000;
+
+    /** Fewer rows are joined in less time than the alternatives take to compare. */
+    private static final double MIN_DEFERRED_ROW_COUNT = 20_000;
+
+    private static final int MAX_DEFERRED_CALL_COUNT = 200;
 
     /** Removes duplicates from the subqueries of semi-joins and anti-joins, so that they can be broadcast. */
     LogicalNode deduplicateSubqueries(LogicalNode plan) {
@@ -44,14 +53,36 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
         });
     }
 
-    /** Splits each aggregate whose arguments all come from the probe side of the join below it. */
+    /** Splits aggregates around their joins. Over a plain scan it ignores the cost, because the aggregate cache can keep the lower one. */
     LogicalNode pushAggregates(LogicalNode node) {
         LogicalNode pushed = node.getOperator() instanceof Aggregate aggregate
                         && node.getInput().getOperator() instanceof Join join
                         && !node.getInput().isDependentJoin()
+                        && (join.type() == JoinType.RIGHT
+                                || DistinctAggregateRewriter.isRepeatableScan(
+                                        node.getInput().getInput()))
                 ? pushAggregate(aggregate, join, node.getInput())
                 : null;
-        return pushed != null ? pushed : node.mapInputs(this::pushAggregates);
+        return pushed != null ? pushed : deferJoins(node.mapInputs(this::pushAggregates));
+    }
+
+    private LogicalNode deferJoins(LogicalNode node) {
+        if (!(node.getOperator() instanceof Aggregate aggregate)
+                || aggregate.calls().size() > MAX_DEFERRED_CALL_COUNT) {
+            return node;
+        }
+        LogicalNode input = node.getInput();
+        while (input.getOperator() instanceof Compute compute
+                && OperatorRewriter.getExpressions(aggregate).stream()
+                        .allMatch(value -> PredicatePushdown.canSubstitute(value, compute.assignments()))) {
+            aggregate = (Aggregate) OperatorRewriter.mapExpressions(
+                    aggregate, value -> Assignment.substituteValues(value, compute.assignments()));
+            input = input.getInput();
+        }
+        return input.getOperator() instanceof Join && estimator.estimateRowCount(input) >= MIN_DEFERRED_ROW_COUNT
+                ? Objects.requireNonNullElse(
+                        new JoinDeferral(aggregate, input, allocator, estimator, costs).findCheaperPlan(), node)
+                : node;
     }
 
     private @Nullable LogicalNode pushAggregate(Aggregate aggregate, Join join, LogicalNode joinNode) {
@@ -70,7 +101,16 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
                         .toList(),
                 probe);
         if (!isReducing(
-                lowerKeys, joinNode, probe, Math.max(MAX_SMALL_GROUP_COUNT, 2 * estimator.estimateRowCount(build)))) {
+                lowerKeys,
+                joinNode,
+                probe,
+                Math.min(
+                        Math.max(MAX_SMALL_GROUP_COUNT, 2 * estimator.estimateRowCount(build)),
+                        lowerKeys.stream()
+                                        .allMatch(key -> ValueFilter.supportsType(
+                                                key.column().type()))
+                                ? Double.MAX_VALUE
+                                : estimator.estimateRowCount(joinNode)))) {
             return null;
         }
         AggregateDecomposition decomposition = AggregateDecomposition.of(aggregate.calls(), allocator);
@@ -118,12 +158,18 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
                         .allMatch(key -> hasOneFormPerValue(key.column().type()))) {
             return false;
         }
-        double groupCount = estimator.estimateJoinGroups(keys, join, input);
+        JoinSelectivity origins = new JoinSelectivity(estimator, join.getInputs());
+        for (Expression conjunct : OperatorRewriter.getExpressions(join.getOperator())) {
+            estimator.recordEquivalence(JoinConditions.getEqualColumns(conjunct).stream()
+                    .map(origins::findOrigin)
+                    .toList());
+        }
+        double groupCount = estimator.estimateGroupCount(input, Assignment.getValues(keys));
         return groupCount <= maxGroupCount && groupCount * MIN_REDUCTION <= estimator.estimateRowCount(input);
     }
 
     /** Grouping merges values such as 1.0 and 1.00, which an expression above it could tell apart. */
-    private static boolean hasOneFormPerValue(DataType type) {
+    static boolean hasOneFormPerValue(DataType type) {
         return (type.getPhysicalType() == PhysicalType.LONG && !type.kind().isFloatingPoint())
                 || ValueOrder.getEqualityType(type).kind() == TypeKind.TEXT
                 || type.kind() == TypeKind.VARCHAR

@@ -42,11 +42,13 @@ final class HistogramRewriter {
 
     private static LogicalNode rewriteAggregate(Aggregate aggregate, LogicalNode node, ColumnAllocator allocator) {
         CardinalityEstimator estimator = new CardinalityEstimator();
-        estimator.estimateRowCount(node.getInput());
+
         List<AggregateInvocation> calls = new ArrayList<>();
         for (AggregateInvocation call : aggregate.calls()) {
             AggregateInvocation rewritten =
-                    call.isDistinct() || !call.orderKeys().isEmpty() ? rewriteCall(call, estimator) : call;
+                    call.isDistinct() || !call.orderKeys().isEmpty()
+                            ? rewriteCall(call, node.getInput(), estimator)
+                            : call;
             if (rewritten == null) {
                 return node;
             }
@@ -92,7 +94,8 @@ final class HistogramRewriter {
         return new AggregateInvocation(array, first.name(), arguments, false, first.filter(), List.of());
     }
 
-    private static @Nullable AggregateInvocation rewriteCall(AggregateInvocation call, CardinalityEstimator estimator) {
+    private static @Nullable AggregateInvocation rewriteCall(
+            AggregateInvocation call, LogicalNode input, CardinalityEstimator estimator) {
         boolean isSupported = switch (call.name()) {
             case "count" -> call.isDistinct();
             case "percentile_cont", "percentile_disc" ->
@@ -113,7 +116,7 @@ final class HistogramRewriter {
         boolean hasLongValues = call.isCount()
                 ? arguments.getFirst() instanceof ColumnReference column
                         && column.type().kind().isInteger()
-                        && estimator.findRangeSize(column) <= MAX_RANGE
+                        && estimator.findRangeSize(input, column) <= MAX_RANGE
                 : hasLongOrder(arguments.getFirst().type());
         return hasLongValues
                 ? new AggregateInvocation(

@@ -311,8 +311,9 @@ record InequalityDecorrelator(ColumnAllocator allocator, FallibleSubqueries subq
                     .map(predicate -> JoinConditions.orientEquality(
                             predicate, outer.getOutputColumns(), inner.plan().getOutputColumns()))
                     .filter(Objects::nonNull)
-                    .flatMap(equality -> Stream.of(equality.left(), equality.right()))
-                    .mapToDouble(estimator::estimateDistinctCount)
+                    .mapToDouble(equality -> Math.max(
+                            estimator.estimateGroupCount(outer, List.of(equality.left())),
+                            estimator.estimateGroupCount(inner.plan(), List.of(equality.right()))))
                     .max()
                     .orElse(1);
             return new Sizes(outerCount, innerCount, outerCount * innerCount / keyCount);

@@ -22,21 +22,22 @@ final class JoinEnumerator {
      *
      * @param builder creates the plan, which most candidates never need
      */
-    private record Candidate(long relations, double rowCount, double cost, Supplier<LogicalNode> builder) {}
+    private record Candidate(
+            long relations, double rowCount, double width, double cost, Supplier<LogicalNode> builder) {}
 
     /** The exact search considers 3^n pairs. */
     private static final int MAX_EXACT_RELATION_COUNT = 9;
-    /** The costs of a row in a hash table and of a probe, relative to that of an output row. */
-    private static final double BUILD_COST = 3;
-
-    private static final double PROBE_COST = 0.5;
+    /** The estimate of a join is less certain than that of a table, and too large a hash table costs more than too large a probe input. */
+    private static final double JOINED_BUILD_RISK_RATIO = 1.5;
 
     private final JoinGraph graph;
     private final CardinalityEstimator estimator;
+    private final OperatorCosts costs;
     /** For a relation that is not inner, the other relations that its condition reads. */
     private final long[] dependencies;
 
-    JoinEnumerator(JoinGraph graph, CardinalityEstimator estimator) {
+    JoinEnumerator(JoinGraph graph, CardinalityEstimator estimator, OperatorCosts costs) {
+        this.costs = costs;
         this.graph = graph;
         this.estimator = estimator;
         dependencies = new long[graph.members.size()];
@@ -51,8 +52,12 @@ final class JoinEnumerator {
     LogicalNode findBestPlan() {
         List<Candidate> candidates = new ArrayList<>();
         for (JoinGraph.Member member : graph.members) {
-            candidates.add(
-                    new Candidate(1L << candidates.size(), estimator.estimateRowCount(member.plan()), 0, member::plan));
+            candidates.add(new Candidate(
+                    1L << candidates.size(),
+                    estimator.estimateRowCount(member.plan()),
+                    costs.estimateWidth(member.plan()),
+                    0,
+                    member::plan));
         }
         Candidate best = candidates.size() <= MAX_EXACT_RELATION_COUNT ? searchExactly(candidates) : null;
         return (best == null ? searchGreedily(candidates) : best).builder.get();
@@ -116,8 +121,13 @@ final class JoinEnumerator {
         }
         Join join = rightJoin == null ? new Join(JoinType.INNER, conjuncts) : rightJoin;
         List<Expression> filter = rightJoin == null ? List.of() : conjuncts;
-        double rowCount = estimator.estimateJoin(join.type(), left.rowCount, right.rowCount, join.conjuncts());
-        JoinType swappedType = left.rowCount < right.rowCount ? join.type().findSwappedType() : null;
+        double rowCount = graph.selectivity.estimateJoin(join.type(), left.rowCount, right.rowCount, join.conjuncts());
+        JoinType otherType = join.type().findSwappedType();
+        JoinType swappedType = otherType != null
+                        && estimateCost(otherType, right, left, rowCount)
+                                < estimateCost(join.type(), left, right, rowCount)
+                ? otherType
+                : null;
         Candidate probe = swappedType == null ? left : right;
         Candidate build = swappedType == null ? right : left;
         boolean hasKey = !join.membershipTests().isEmpty()
@@ -126,18 +136,31 @@ final class JoinEnumerator {
                                 && comparison.operator().isEquality());
         double cost = left.cost
                 + right.cost
-                + rowCount
-                + BUILD_COST * build.rowCount
-                + PROBE_COST * probe.rowCount * (hasKey ? 1 : build.rowCount);
+                + estimateCost(
+                        swappedType == null ? join.type() : swappedType,
+                        probe,
+                        build,
+                        hasKey ? rowCount : probe.rowCount * build.rowCount);
         return new Candidate(
                 left.relations | right.relations,
                 rowCount,
+                left.width + right.width,
                 cost,
                 () -> LogicalNode.of(
                                 swappedType == null ? join : join.withType(swappedType),
                                 probe.builder.get(),
                                 build.builder.get())
                         .addFilter(filter));
+    }
+
+    private double estimateCost(JoinType type, Candidate probe, Candidate build, double pairCount) {
+        return costs.estimateJoinCost(
+                type,
+                new OperatorCosts.Input(probe.rowCount, probe.width),
+                new OperatorCosts.Input(
+                        build.rowCount * (Long.bitCount(build.relations) > 1 ? JOINED_BUILD_RISK_RATIO : 1),
+                        build.width),
+                pairCount);
     }
 
     private @Nullable Join findJoin(Candidate candidate) {

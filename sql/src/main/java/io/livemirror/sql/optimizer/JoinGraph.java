@@ -44,11 +44,14 @@ final class JoinGraph {
     final List<List<ClassMember>> equivalenceClasses = new ArrayList<>();
 
     private final List<Expression> conjuncts = new ArrayList<>();
+    final JoinSelectivity selectivity;
     private int relationCount = 1;
 
     JoinGraph(LogicalNode root, UnaryOperator<LogicalNode> relationOptimizer, CardinalityEstimator estimator) {
         addTree(root, relationOptimizer);
         members.forEach(member -> estimator.estimateRowCount(member.plan));
+        selectivity = new JoinSelectivity(
+                estimator, members.stream().map(Member::plan).toList());
         ColumnSet innerColumns = members.stream()
                 .filter(member -> member.join == null)
                 .map(member -> member.plan.getOutputColumns())
@@ -126,7 +129,8 @@ final class JoinGraph {
     }
 
     private void addEquivalenceClass(Set<ColumnReference> columns, CardinalityEstimator estimator) {
-        estimator.recordEquivalence(columns);
+        estimator.recordEquivalence(
+                columns.stream().map(selectivity::findOrigin).toList());
         Map<Long, ClassMember> membersByRelation = new LinkedHashMap<>();
         for (ColumnReference column : columns) {
             long relation = findRelations(ColumnSet.of(column));

@@ -6,10 +6,11 @@ import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.With;
 
 /** Chooses the order of each tree of joins, and makes the smaller input of each join its right one, the hash table. */
-record JoinReorderer(CardinalityEstimator estimator) {
+record JoinReorderer(CardinalityEstimator estimator, OperatorCosts costs) {
     LogicalNode reorderJoins(LogicalNode node) {
         if (JoinGraph.isReorderable(node)) {
-            return new JoinEnumerator(new JoinGraph(node, this::reorderJoins, estimator), estimator).findBestPlan();
+            return new JoinEnumerator(new JoinGraph(node, this::reorderJoins, estimator), estimator, costs)
+                    .findBestPlan();
         } else if (node.getOperator() instanceof With with) {
             estimator.recordCommonTable(with, node.getInput());
         }

@@ -54,8 +54,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a distributed logical plan. Each operator carries only the columns that its parents read. */
 public final class PhysicalPlanner {
-    private final CardinalityEstimator estimator = new CardinalityEstimator();
+    private final CardinalityEstimator estimator;
     private final IdentityHashMap<PlanNode, Long> rowCounts = new IdentityHashMap<>();
+
+    public PhysicalPlanner(CardinalityEstimator estimator) {
+        this.estimator = estimator;
+    }
 
     /** Returns the estimated row counts of the converted nodes. It does not retain the logical plan. */
     public PlanStatistics getEstimates() {

@@ -15,11 +15,14 @@ import io.livemirror.sql.binder.ViewExpansion;
 import io.livemirror.sql.distribution.Distributor;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
+import io.livemirror.sql.optimizer.CardinalityEstimator;
 import io.livemirror.sql.optimizer.Optimizer;
+import io.livemirror.sql.optimizer.SampleAttachment;
 import io.livemirror.sql.physical.PhysicalPlanner;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationRead;
+import io.livemirror.sql.relation.SampleSource;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +40,9 @@ public final class CachingQueryPlanner implements QueryPlanner {
     private static final int MAX_ENTRY_COUNT = 1024;
     private static final long BYTES_PER_COLUMN = 128;
 
+    /** Tables are sampled from this fraction of the row count of an exchange. */
+    private static final int SAMPLED_ROW_DIVISOR = 10;
+
     /** In order of last use. */
     private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(MAX_ENTRY_COUNT, 0.75f, true);
 
@@ -48,12 +54,14 @@ public final class CachingQueryPlanner implements QueryPlanner {
             Statement.Select select,
             List<DataType> parameterTypes,
             RelationLookup lookup,
-            long minExchangeRowCount) {
+            long minExchangeRowCount,
+            SampleSource samples) {
         Key key = new Key(statementText, List.copyOf(parameterTypes), minExchangeRowCount);
         Entry entry = findEntry(key);
-        if (entry == null || !entry.dependencies.isCurrent(lookup)) {
+        if (entry == null || !entry.dependencies.isCurrent(lookup, samples)) {
             PlanDependencies dependencies = new PlanDependencies();
-            PlannedQuery query = createPlan(select.query(), key, dependencies.wrapLookup(lookup));
+            PlannedQuery query =
+                    createPlan(select.query(), key, dependencies.wrapLookup(lookup), dependencies.wrapSamples(samples));
             entry = new Entry(
                     query,
                     dependencies,
@@ -79,20 +87,27 @@ public final class CachingQueryPlanner implements QueryPlanner {
         return BYTES_PER_COLUMN * columnCount;
     }
 
-    private static PlannedQuery createPlan(Query query, Key key, RelationLookup lookup) {
+    private static PlannedQuery createPlan(Query query, Key key, RelationLookup lookup, SampleSource samples) {
         try {
             StatementBinder.BoundStatement statement = StatementBinder.bindStatement(query, key.parameterTypes, lookup);
             List<NamedColumn> outputs = statement.query().columns();
             List<Expression> values = NamedColumn.getValues(outputs);
             int sourceCount = lookup.getSourceCount();
+            CardinalityEstimator estimator = new CardinalityEstimator();
             LogicalNode plan = Optimizer.optimizePlan(
-                    statement.query().plan(), ColumnSet.of(values), statement.allocator(), sourceCount);
-            plan = new Distributor(sourceCount, key.minExchangeRowCount, lookup.hasLevel3()).distributePlan(plan);
+                    SampleAttachment.attachSamples(
+                            statement.query().plan(), samples, key.minExchangeRowCount / SAMPLED_ROW_DIVISOR),
+                    ColumnSet.of(values),
+                    statement.allocator(),
+                    sourceCount,
+                    estimator);
+            plan = new Distributor(sourceCount, key.minExchangeRowCount, lookup.hasLevel3(), estimator)
+                    .distributePlan(plan);
             List<Relation.Column> columns = outputs.stream()
                     .map(column ->
                             new Relation.Column(column.name(), column.value().type()))
                     .toList();
-            PhysicalPlanner converter = new PhysicalPlanner();
+            PhysicalPlanner converter = new PhysicalPlanner(estimator);
             PlanNode physicalPlan = converter.convertPlan(plan, values);
             statement.droppedColumns().forEach(column -> requireUnscanned(physicalPlan, column));
             return new PlannedQuery(

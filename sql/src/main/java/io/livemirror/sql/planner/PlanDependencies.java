@@ -1,17 +1,23 @@
 package io.livemirror.sql.planner;
 
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationStatistics;
+import io.livemirror.sql.relation.RowSample;
+import io.livemirror.sql.relation.SampleSource;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +32,18 @@ final class PlanDependencies {
     /** A table that grew or shrank by this factor may need another join order. */
     private static final double MAX_ROW_COUNT_RATIO = 2;
 
+    /** How long a plan is used whose sample has not arrived in time. */
+    private static final long SAMPLE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     /** In the order of the requests, so that a view is verified before its lookup is used. */
     private final Map<Request, @Nullable Relation> relations = new LinkedHashMap<>();
 
     private final Map<Request, @Nullable DataType> sourceTypes = new HashMap<>();
     private final Set<EnumCheck> enumChecks = new HashSet<>();
     private final Map<Integer, Long> rowCounts = new HashMap<>();
+    private final Map<TableSchema, Boolean> samplePermissions = new HashMap<>();
+    private final long createdNanos = System.nanoTime();
+    private volatile boolean lacksSample;
     private boolean hasSingleSource;
     private boolean hasLevel3;
 
@@ -91,6 +103,26 @@ final class PlanDependencies {
         };
     }
 
+    /** Like {@link #wrapLookup}. A role that may not sample a table never gets a plan that depends on its values. */
+    SampleSource wrapSamples(SampleSource samples) {
+        return new SampleSource() {
+            @Override
+            public boolean maySample(TableSchema table) {
+                return samplePermissions.computeIfAbsent(table, samples::maySample);
+            }
+
+            @Override
+            public CompletableFuture<Optional<RowSample>> requestSample(TableSchema table, Set<Integer> columnIds) {
+                return samples.requestSample(table, columnIds).thenApply(sample -> {
+                    if (sample.isEmpty()) {
+                        lacksSample = true;
+                    }
+                    return sample;
+                });
+            }
+        };
+    }
+
     private static RelationLookup findLookup(RelationLookup lookup, List<Relation.View> views) {
         RelationLookup viewLookup = lookup;
         for (Relation.View view : views) {
@@ -99,7 +131,10 @@ final class PlanDependencies {
         return viewLookup;
     }
 
-    boolean isCurrent(RelationLookup lookup) {
+    boolean isCurrent(RelationLookup lookup, SampleSource samples) {
+        if (lacksSample && System.nanoTime() - createdNanos > SAMPLE_RETRY_NANOS) {
+            return false;
+        }
         for (Map.Entry<Request, @Nullable Relation> entry : relations.entrySet()) {
             if (!Objects.equals(
                     findLookup(lookup, entry.getKey().views)
@@ -113,6 +148,11 @@ final class PlanDependencies {
                     findLookup(lookup, entry.getKey().views)
                             .findSourceType(entry.getKey().schemaName, entry.getKey().name),
                     entry.getValue())) {
+                return false;
+            }
+        }
+        for (Map.Entry<TableSchema, Boolean> entry : samplePermissions.entrySet()) {
+            if (samples.maySample(entry.getKey()) != entry.getValue()) {
                 return false;
             }
         }

@@ -4,6 +4,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.distribution.Distributor;
 import io.livemirror.sql.relation.RelationLookup;
+import io.livemirror.sql.relation.SampleSource;
 import java.util.List;
 
 /** Plans queries. One instance is shared by all sessions of a node. */
@@ -21,10 +22,17 @@ public interface QueryPlanner {
             Statement.Select select,
             List<DataType> parameterTypes,
             RelationLookup lookup,
-            long minExchangeRowCount);
+            long minExchangeRowCount,
+            SampleSource samples);
 
     default PlannedQuery planQuery(
             String statementText, Statement.Select select, List<DataType> parameterTypes, RelationLookup lookup) {
-        return planQuery(statementText, select, parameterTypes, lookup, Distributor.DEFAULT_MIN_EXCHANGE_ROW_COUNT);
+        return planQuery(
+                statementText,
+                select,
+                parameterTypes,
+                lookup,
+                Distributor.DEFAULT_MIN_EXCHANGE_ROW_COUNT,
+                SampleSource.NONE);
     }
 }
