@@ -212,7 +212,7 @@ public final class AppendableColumn implements EncodedColumn {
     public static long prefetchTails(AppendableColumn[] columns, int count) {
         long bits = 0;
         for (AppendableColumn column : columns) {
-            bits += column.generation.tailMinimum + column.generation.encodedByteSize + column.tail.getRowCount();
+            bits += column.touchTailObjects();
         }
         for (AppendableColumn column : columns) {
             bits += column.tail.touchArrayLengths();
@@ -221,6 +221,12 @@ public final class AppendableColumn implements EncodedColumn {
             bits += column.tail.touchEnd(count);
         }
         return bits;
+    }
+
+    /** Returns a meaningless value that depends on the objects that describe the last block. */
+    long touchTailObjects() {
+        Generation current = generation;
+        return current.tailMinimum + current.encodedByteSize + tail.getRowCount();
     }
 
     @Override

@@ -17,6 +17,7 @@ import static io.livemirror.core.encoding.EncodedColumn.BLOCK_MASK;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.vector.BytesVector;
+import java.util.Objects;
 
 /**
  * Reads some columns of single rows of many row groups. Nearly every value is a cache miss, so each step is taken for a
@@ -27,7 +28,8 @@ public final class ScatteredReader {
     /** The cache lines of this many values are still in the L2 cache when they are decoded. It exceeds a table's columns. */
     private static final int MAX_VALUE_COUNT = 2048;
 
-    private static final int MAX_ROW_COUNT = 256;
+    private static final int ROW_BITS = 8;
+    private static final int MAX_ROW_COUNT = 1 << ROW_BITS;
     private static final int MAX_COPIED_BYTES = 4096;
     private static final int CACHE_LINE_BYTES = 64;
     private static final int MAX_LINES_PER_VALUE = 5;
@@ -35,7 +37,7 @@ public final class ScatteredReader {
     /** Replaces the descriptor of a null value. */
     private static final int NULL = 7;
 
-    /** Replaces the descriptor of a value in the incomplete block of a write buffer. Its value is an index of {@link #tails}. */
+    /** Replaces the descriptor of a value in the incomplete block of a write buffer. */
     private static final int TAIL = 6;
 
     // By row of the round.
@@ -53,8 +55,10 @@ public final class ScatteredReader {
     /** The second word of the entry, and then the value, the code, or the suffix's length above the prefix's offset. */
     private final long[] values = new long[MAX_VALUE_COUNT];
 
-    private final VectorBuffer[] tails = new VectorBuffer[MAX_VALUE_COUNT];
-    private final int[] tailRowIndexes = new int[MAX_VALUE_COUNT];
+    // Positions of values, each with its column of the round above its row.
+    private final int[] codedValues = new int[MAX_VALUE_COUNT];
+    private final int[] bufferedValues = new int[MAX_VALUE_COUNT];
+
     private final long[] touchAddresses = new long[MAX_LINES_PER_VALUE * MAX_VALUE_COUNT + 1];
     private final byte[] copiedBytes = new byte[MAX_COPIED_BYTES + ByteArrays.COPY_PADDING];
     private int[] columnIndexes = {};
@@ -93,7 +97,7 @@ public final class ScatteredReader {
         if (validateRows()) {
             touchLines(touchCount);
         }
-        touchTails(touchHeapValues());
+        touchHeapValues();
     }
 
     private void touchEntries() {
@@ -220,42 +224,82 @@ public final class ScatteredReader {
         return tables[row].getRemovalCount() == removalCounts[row];
     }
 
-    /** Loads dictionary entries, and returns the number of {@link #tails} that it has found. */
-    private int touchHeapValues() {
-        long bits = 0;
-        int tailCount = 0;
+    /** Lists the values that are in dictionaries or in no known block, without following their references, and loads them. */
+    private void touchHeapValues() {
+        int codeCount = 0;
+        int bufferedCount = 0;
         for (int column = 0; column < columnIndexes.length; column++) {
+            int columnIndex = columnIndexes[column];
             for (int row = 0; row < rowCount; row++) {
                 int index = column * rowCount + row;
                 if (getKind(descriptors[index]) == DICTIONARY) {
-                    BytesVector entries = tables[row].dictionaries[columnIndexes[column]];
-                    int code = (int) values[index];
-                    bits += entries.lengths()[code] == 0 ? 0 : entries.data()[entries.starts()[code]];
-                } else if (descriptors[index] == UNKNOWN) {
-                    AppendableColumn buffered = tables[row].bufferColumns[columnIndexes[column]];
-                    VectorBuffer tail = buffered == null ? null : buffered.findTail(rowIndexes[row]);
-                    if (tail != null) {
-                        descriptors[index] = TAIL;
-                        values[index] = tailCount;
-                        tails[tailCount] = tail;
-                        tailRowIndexes[tailCount++] = rowIndexes[row] & BLOCK_MASK;
-                    }
+                    codedValues[codeCount++] = column << ROW_BITS | row;
+                } else if (descriptors[index] == UNKNOWN && tables[row].bufferColumns[columnIndex] != null) {
+                    bufferedValues[bufferedCount++] = column << ROW_BITS | row;
                 }
             }
         }
+        touchDictionaries(codeCount);
+        touchTails(bufferedCount);
+    }
+
+    private int getValueIndex(int position) {
+        return (position >>> ROW_BITS) * rowCount + position % MAX_ROW_COUNT;
+    }
+
+    private BytesVector getDictionary(int position) {
+        return tables[position % MAX_ROW_COUNT].dictionaries[columnIndexes[position >>> ROW_BITS]];
+    }
+
+    private AppendableColumn getBufferColumn(int position) {
+        return Objects.requireNonNull(
+                tables[position % MAX_ROW_COUNT].bufferColumns[columnIndexes[position >>> ROW_BITS]]);
+    }
+
+    /** No loop follows more than one reference that an earlier loop has not loaded. */
+    private void touchDictionaries(int count) {
+        long bits = 0;
+        for (int index = 0; index < count; index++) {
+            bits += getDictionary(codedValues[index]).nulls() == null ? 0 : 1;
+        }
+        for (int index = 0; index < count; index++) {
+            BytesVector entries = getDictionary(codedValues[index]);
+            int code = (int) values[getValueIndex(codedValues[index])];
+            bits += (long) entries.starts()[code] + entries.lengths()[code] + entries.data().length;
+        }
+        for (int index = 0; index < count; index++) {
+            BytesVector entries = getDictionary(codedValues[index]);
+            int start = entries.starts()[(int) values[getValueIndex(codedValues[index])]];
+            bits += start < entries.data().length ? entries.data()[start] : 0;
+        }
         touchedBits = bits;
-        return tailCount;
     }
 
     private void touchTails(int count) {
         long bits = 0;
         for (int index = 0; index < count; index++) {
-            bits += tails[index].touchRow(tailRowIndexes[index]);
+            bits += getBufferColumn(bufferedValues[index]).touchTailObjects();
         }
+        int tailCount = 0;
         for (int index = 0; index < count; index++) {
-            bits += tails[index].touchBytes(tailRowIndexes[index]);
+            int position = bufferedValues[index];
+            int rowIndex = rowIndexes[position % MAX_ROW_COUNT];
+            VectorBuffer tail = getBufferColumn(position).findTail(rowIndex);
+            if (tail != null) {
+                descriptors[getValueIndex(position)] = TAIL;
+                bufferedValues[tailCount++] = position;
+                bits += tail.touchRow(rowIndex & BLOCK_MASK);
+            }
+        }
+        for (int index = 0; index < tailCount; index++) {
+            int position = bufferedValues[index];
+            bits += getTail(position).touchBytes(rowIndexes[position % MAX_ROW_COUNT] & BLOCK_MASK);
         }
         touchedBits = bits;
+    }
+
+    private VectorBuffer getTail(int position) {
+        return Objects.requireNonNull(getBufferColumn(position).findTail(rowIndexes[position % MAX_ROW_COUNT]));
     }
 
     /** Appends the value of the round's {@code column}-th column and {@code row}-th row to {@code target}. */
@@ -263,7 +307,7 @@ public final class ScatteredReader {
         int index = column * rowCount + row;
         switch (getKind(descriptors[index])) {
             case NULL -> target.appendNull();
-            case TAIL -> target.appendPlainRow(tails[(int) values[index]], rowIndexes[row] & BLOCK_MASK);
+            case TAIL -> target.appendPlainRow(getTail(column << ROW_BITS | row), rowIndexes[row] & BLOCK_MASK);
             case PACKED -> target.appendLong(values[index]);
             case NUMERIC -> target.appendNumeric(values[index], getPrefixLength(descriptors[index]));
             case DICTIONARY -> target.appendRow(tables[row].dictionaries[columnIndexes[column]], (int) values[index]);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A reusable, growable vector of a table column's stored representation, into which blocks decode. Byte strings stay
  * dictionary codes while all of them come from one dictionary. Appending never modifies earlier rows, so a vector from
- * {@link #toVector} is valid until {@link #reset}.
+ * {@link #toVector} is valid until {@link #reset} or {@link #moveLastRow}.
  */
 public final class VectorBuffer {
     /** Spare elements after the last row, which kernels that store whole vectors may overwrite. */
@@ -108,7 +108,7 @@ public final class VectorBuffer {
 
     /** Returns a meaningless value that depends on a row's long, or on the bounds of its string. */
     long touchRow(int rowIndex) {
-        return (hasNulls && nulls[rowIndex] ? 1 : 0)
+        return (hasNulls ? NullFlags.countPresent(nulls, rowIndex) : 0)
                 + (holdsLongs ? longs[rowIndex] : starts[rowIndex] + lengths[rowIndex]);
     }
 
@@ -245,31 +245,45 @@ public final class VectorBuffer {
         }
     }
 
-    /** Copies strings that follow one another in their array in one step, and returns false for any others. */
+    /** Copies strings that fill one range of their array, in any order, in one step. Returns false for any others. */
     private boolean tryAppendContiguous(BytesVector source, int offset, int count) {
-        if (count < 2) {
-            return false;
-        }
         int[] sourceStarts = source.starts();
         int[] sourceLengths = source.lengths();
-        int gaps = 0;
-        for (int index = offset + 1; index < offset + count; index++) {
-            gaps |= sourceStarts[index] - sourceStarts[index - 1] - sourceLengths[index - 1];
+        int start = Integer.MAX_VALUE;
+        int end = 0;
+        long byteCount = 0;
+        for (int index = offset; index < offset + count; index++) {
+            start = Math.min(start, sourceStarts[index]);
+            end = Math.max(end, sourceStarts[index] + sourceLengths[index]);
+            byteCount += sourceLengths[index];
         }
-        if (gaps != 0) {
+        if (byteCount != end - start) {
             return false;
         }
-        int start = sourceStarts[offset];
-        int byteCount = sourceStarts[offset + count - 1] + sourceLengths[offset + count - 1] - start;
         reserveBytes(count, byteCount);
-        System.arraycopy(source.data(), start, data, dataSize, byteCount);
+        System.arraycopy(source.data(), start, data, dataSize, end - start);
         System.arraycopy(sourceLengths, offset, lengths, rowCount, count);
         for (int index = 0; index < count; index++) {
             starts[rowCount + index] = sourceStarts[offset + index] - start + dataSize;
         }
         rowCount += count;
-        dataSize += byteCount;
+        dataSize += end - start;
         return true;
+    }
+
+    /** Removes the last row of a buffer that holds neither codes nor digits, and gives its value to row {@code rowIndex}. */
+    public void moveLastRow(int rowIndex) {
+        int lastIndex = --rowCount;
+        if (holdsLongs) {
+            longs[rowIndex] = longs[lastIndex];
+        } else {
+            starts[rowIndex] = starts[lastIndex];
+            lengths[rowIndex] = lengths[lastIndex];
+        }
+        if (hasNulls) {
+            nulls[rowIndex] = nulls[lastIndex];
+            nulls[lastIndex] = false;
+        }
     }
 
     /** Copies the rows {@code rowIndexes[from..to)} of {@code vector}. */

@@ -38,7 +38,7 @@ final class ChangeReplayer {
     /** For each row of the slice, the probe that locates the row that it replaces. */
     private final int[] replacedProbeIndexes = new int[MAX_SLICE_CHANGE_COUNT];
 
-    /** For each row of a slice that is measured row by row, an upper bound of its size. */
+    /** For each row of a slice that is measured row by row, its supplied bytes, and once applied an upper bound of its size. */
     private final long[] rowSizes = new long[MAX_SLICE_CHANGE_COUNT];
 
     /** The progress through one {@link TableChanges}, which outlives a step. */
@@ -152,6 +152,9 @@ final class ChangeReplayer {
                     RowSizes.sumSuppliedBytes(changes, probes.getRowStart(), probes.getRowStart() + rowCount);
             boolean measuresRows = changes.omitted() != null || suppliedBytes > SLICE_BYTES;
             long sliceBytes = measuresRows ? 0 : suppliedBytes;
+            if (measuresRows) {
+                RowSizes.computeSuppliedBytes(changes, probes.getRowStart(), rowCount, rowSizes);
+            }
             int rowOffset = 0;
             int oldKeyProbeIndex = rowCount;
             int changeIndex = startIndex;
@@ -201,7 +204,7 @@ final class ChangeReplayer {
         /** Returns an upper bound of the size of a row that replaces the current row of {@code probeIndex}. */
         private long measureRow(int rowOffset, int probeIndex) {
             int rowIndex = probes.getRowStart() + rowOffset;
-            long suppliedBytes = RowSizes.sumSuppliedBytes(changes, rowIndex, rowIndex + 1);
+            long suppliedBytes = rowSizes[rowOffset];
             RowGroup group = isComplete(rowOffset) ? null : locateCurrentRow(probeIndex);
             if (group == null) {
                 return suppliedBytes;

@@ -25,28 +25,32 @@ import org.jspecify.annotations.Nullable;
 record PartialRowMerger(
         TableChanges changes, KeyProbes probes, RowLocator locator, int[] replacedProbeIndexes, long sliceFirstRowId) {
     /**
-     * The origin of a row that takes nothing from another. Any other negative origin is the complement of the offset of an
-     * earlier row of the slice, and the rest are positions in the reader's round.
+     * Returns the complete columns. A rebuilt column has only the slice's rows, so its offset is set to 0. The supplied values
+     * are copied in bulk and the omitted ones replaced, because a choice per value would often be mispredicted.
      */
-    private static final int NO_ORIGIN = Integer.MIN_VALUE;
-
-    /** Returns the complete columns. A rebuilt column has only the slice's rows, so its offset is set to 0. */
     ColumnVector[] completeColumns(int[] offsets, ValueGatherer gatherer) {
         VectorBuffer[] values = gatherer.startColumns(changes.schema().columns());
-        ScatteredReader reader = gatherer.getReader();
         int[] columnIndexes = listIncompleteColumns();
-        int[] origins = new int[probes.getRowCount()];
-        for (int start = 0; start < origins.length && columnIndexes.length > 0; ) {
-            reader.startRound(columnIndexes);
-            int end = start;
-            for (; end < origins.length && !reader.isRoundFull(); end++) {
-                origins[end] = findOrigin(end, reader);
+        int rowCount = probes.getRowCount();
+        for (int columnIndex : columnIndexes) {
+            values[columnIndex].appendRange(changes.rows().columns()[columnIndex], probes.getRowStart(), rowCount);
+        }
+        // The rows that replace a stored row fill the array from its start, and those that replace one of the slice
+        // from its end.
+        int[] rowOffsets = new int[rowCount];
+        int storedCount = 0;
+        int chainedStart = rowCount;
+        for (int rowOffset = 0; rowOffset < rowCount; rowOffset++) {
+            if (locator.getGroup(replacedProbeIndexes[rowOffset]) != null
+                    && !changes.isRowComplete(probes.getRowStart() + rowOffset)) {
+                rowOffsets[getReplacedOffset(rowOffset) < 0 ? storedCount++ : --chainedStart] = rowOffset;
             }
-            reader.loadValues();
-            for (int column = 0; column < columnIndexes.length; column++) {
-                appendValues(reader, column, columnIndexes[column], origins, end, values[columnIndexes[column]]);
-            }
-            start = end;
+        }
+        for (int start = 0; start < storedCount; ) {
+            start = copyStoredValues(gatherer.getReader(), columnIndexes, rowOffsets, start, storedCount, values);
+        }
+        for (int index = rowCount - 1; index >= chainedStart; index--) {
+            copySliceValues(columnIndexes, rowOffsets[index], values);
         }
         ColumnVector[] vectors = changes.rows().columns().clone();
         for (int columnIndex : columnIndexes) {
@@ -68,33 +72,52 @@ record PartialRowMerger(
         return Arrays.copyOf(columnIndexes, count);
     }
 
-    private int findOrigin(int rowOffset, ScatteredReader reader) {
-        int probeIndex = replacedProbeIndexes[rowOffset];
-        RowGroup group = locator.getGroup(probeIndex);
-        if (group == null || changes.isRowComplete(probes.getRowStart() + rowOffset)) {
-            return NO_ORIGIN;
-        }
-        long replacedOffset = locator.getRowId(probeIndex) - sliceFirstRowId;
-        return replacedOffset >= 0
-                ? ~(int) replacedOffset
-                : reader.addRow(
-                        group.getData().getRowAddresses(changes.schema().columns()), locator.getRowIndex(probeIndex));
+    /** Returns the offset in the slice of the row that {@code rowOffset} replaces, which is negative for a stored row. */
+    private long getReplacedOffset(int rowOffset) {
+        return locator.getRowId(replacedProbeIndexes[rowOffset]) - sliceFirstRowId;
     }
 
-    /** Extends {@code target} to {@code end} rows. It is the table's {@code columnIndex}, and the round's {@code column}. */
-    private void appendValues(
-            ScatteredReader reader, int column, int columnIndex, int[] origins, int end, VectorBuffer target) {
-        ColumnVector supplied = changes.rows().columns()[columnIndex];
-        boolean[] omitted = Objects.requireNonNull(Objects.requireNonNull(changes.omitted())[columnIndex]);
+    private boolean[] getOmittedFlags(int columnIndex) {
+        return Objects.requireNonNull(Objects.requireNonNull(changes.omitted())[columnIndex]);
+    }
+
+    /** Completes as many of {@code rowOffsets[start..limit)} as fit one round of {@code reader}, and returns their end. */
+    private int copyStoredValues(
+            ScatteredReader reader,
+            int[] columnIndexes,
+            int[] rowOffsets,
+            int start,
+            int limit,
+            VectorBuffer[] values) {
+        reader.startRound(columnIndexes);
+        int end = start;
+        for (; end < limit && !reader.isRoundFull(); end++) {
+            int probeIndex = replacedProbeIndexes[rowOffsets[end]];
+            RowGroup group = Objects.requireNonNull(locator.getGroup(probeIndex));
+            reader.addRow(group.getData().getRowAddresses(changes.schema().columns()), locator.getRowIndex(probeIndex));
+        }
+        reader.loadValues();
         int rowStart = probes.getRowStart();
-        for (int rowOffset = target.getRowCount(); rowOffset < end; rowOffset++) {
-            int origin = origins[rowOffset];
-            if (!omitted[rowStart + rowOffset] || origin == NO_ORIGIN) {
-                target.appendRow(supplied, rowStart + rowOffset);
-            } else if (origin >= 0) {
-                reader.appendValue(column, origin, target);
-            } else {
-                target.appendRow(target.toVector(), ~origin);
+        for (int column = 0; column < columnIndexes.length; column++) {
+            boolean[] omitted = getOmittedFlags(columnIndexes[column]);
+            VectorBuffer target = values[columnIndexes[column]];
+            for (int index = start; index < end; index++) {
+                if (omitted[rowStart + rowOffsets[index]]) {
+                    reader.appendValue(column, index - start, target);
+                    target.moveLastRow(rowOffsets[index]);
+                }
+            }
+        }
+        return end;
+    }
+
+    /** Completes a row from an earlier, complete one of the slice. */
+    private void copySliceValues(int[] columnIndexes, int rowOffset, VectorBuffer[] values) {
+        for (int columnIndex : columnIndexes) {
+            if (getOmittedFlags(columnIndex)[probes.getRowStart() + rowOffset]) {
+                VectorBuffer target = values[columnIndex];
+                target.appendRow(target.toVector(), (int) getReplacedOffset(rowOffset));
+                target.moveLastRow(rowOffset);
             }
         }
     }

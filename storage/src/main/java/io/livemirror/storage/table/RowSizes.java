@@ -4,6 +4,7 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.TableChanges;
 import io.livemirror.storage.rowgroup.RowData;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,19 @@ final class RowSizes {
             }
         }
         return byteCount;
+    }
+
+    /** Stores {@link #sumSuppliedBytes} of each of {@code count} rows from {@code from} in {@code sizes}. */
+    static void computeSuppliedBytes(TableChanges changes, int from, int count, long[] sizes) {
+        ColumnVector[] columns = changes.rows().columns();
+        Arrays.fill(sizes, 0, count, (long) columns.length * Long.BYTES);
+        for (ColumnVector column : columns) {
+            if (column instanceof BytesVector bytes) {
+                for (int index = 0; index < count; index++) {
+                    sizes[index] += bytes.lengths()[from + index];
+                }
+            }
+        }
     }
 
     /** Returns the size of the byte strings that the row {@code rowIndex} takes from a row of {@code stored}. */
