@@ -109,9 +109,14 @@ public record BitPacking(BlockHeader header, int headBytes, int width, int group
         if (hasStrings()) {
             int minimum = 0xFF;
             int maximum = 0;
-            for (int offset = headBytes, end = getTailOffset(); offset < end; offset++) {
-                minimum = Math.min(minimum, plain[offset] & 0xFF);
-                maximum = Math.max(maximum, plain[offset] & 0xFF);
+            // Random bytes, as of uuids, need all 8 bits within the first group.
+            for (int start = headBytes;
+                    start < getTailOffset() && maximum - minimum <= Byte.MAX_VALUE;
+                    start += GROUP_ELEMENT_COUNT) {
+                for (int offset = start; offset < start + GROUP_ELEMENT_COUNT; offset++) {
+                    minimum = Math.min(minimum, plain[offset] & 0xFF);
+                    maximum = Math.max(maximum, plain[offset] & 0xFF);
+                }
             }
             parameter = minimum;
             maxElement = (long) maximum - minimum;

@@ -4,6 +4,8 @@ import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
+import java.util.Arrays;
 
 /** Scalar access to the values of packed blocks. */
 final class PackedValues {
@@ -26,9 +28,50 @@ final class PackedValues {
         int offset = block.getValueOffset();
         int width = block.width();
         long base = block.getBase();
+        // A masked row index cannot leave a full block, and a segment's checks cost several times as much as the load.
+        if (data.isNative() && data.byteSize() >= offset + (long) EncodedColumn.BLOCK_ROW_COUNT * width) {
+            try {
+                long address = data.address() + offset;
+                gatherUnchecked(address, width, base, rowIndexes, from, to, target, targetOffset - from);
+            } finally {
+                Reference.reachabilityFence(data);
+            }
+            return;
+        }
         for (int index = from; index < to; index++) {
             int rowIndex = rowIndexes[index] & EncodedColumn.BLOCK_MASK;
             target[targetOffset + index - from] = base + loadDifference(data, offset, width, rowIndex);
+        }
+    }
+
+    private static void gatherUnchecked(
+            long address, int width, long base, int[] rowIndexes, int from, int to, long[] target, int shift) {
+        switch (width) {
+            case 0 -> Arrays.fill(target, from + shift, to + shift, base);
+            case 1 -> {
+                for (int index = from; index < to; index++) {
+                    target[index + shift] =
+                            base + NativeMemory.getByte(address + (rowIndexes[index] & EncodedColumn.BLOCK_MASK));
+                }
+            }
+            case 2 -> {
+                for (int index = from; index < to; index++) {
+                    target[index + shift] =
+                            base + NativeMemory.getShort(address + 2L * (rowIndexes[index] & EncodedColumn.BLOCK_MASK));
+                }
+            }
+            case 4 -> {
+                for (int index = from; index < to; index++) {
+                    target[index + shift] =
+                            base + NativeMemory.getInt(address + 4L * (rowIndexes[index] & EncodedColumn.BLOCK_MASK));
+                }
+            }
+            default -> {
+                for (int index = from; index < to; index++) {
+                    target[index + shift] =
+                            base + NativeMemory.getLong(address + 8L * (rowIndexes[index] & EncodedColumn.BLOCK_MASK));
+                }
+            }
         }
     }
 

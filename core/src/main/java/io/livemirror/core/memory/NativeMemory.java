@@ -59,6 +59,10 @@ public final class NativeMemory {
         return UnsafeApi.getInt(address);
     }
 
+    public static short getShort(long address) {
+        return UnsafeApi.getShort(address);
+    }
+
     public static byte getByte(long address) {
         return UnsafeApi.getByte(address);
     }
