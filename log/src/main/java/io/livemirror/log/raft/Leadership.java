@@ -317,11 +317,12 @@ final class Leadership {
     }
 
     private boolean hasWorkingMajority(List<Integer> voterIds) {
-        long workingCount = voterIds.stream()
-                .map(this::findFollower)
-                .filter(follower ->
-                        follower == null || (follower.responsive && follower.hasFlag(MemberFlags.CONFIRMED)))
-                .count();
+        int workingCount = 0;
+        for (int voterId : voterIds) {
+            FollowerProgress follower = findFollower(voterId);
+            workingCount +=
+                    follower == null || (follower.responsive && follower.hasFlag(MemberFlags.CONFIRMED)) ? 1 : 0;
+        }
         return 2 * workingCount > voterIds.size();
     }
 

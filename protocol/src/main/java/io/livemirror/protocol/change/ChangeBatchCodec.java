@@ -269,11 +269,12 @@ public final class ChangeBatchCodec {
             rowCount += Operation.countRows(operation);
             keyCount += Operation.countKeys(operation);
         }
+        RowSelection selection = RowSelection.acquireSelection(changeCount);
         List<SentColumn> sentRows = formatVersion == TYPED_FORMAT_VERSION
-                ? readTypedColumns(input, new RowSelection(operations, transactionIndexes, commitTimestamps, false))
+                ? readTypedColumns(input, selection.orderRows(operations, transactionIndexes, commitTimestamps, false))
                 : readColumns(input, rowCount);
         List<SentColumn> sentKeys = formatVersion == TYPED_FORMAT_VERSION
-                ? readTypedColumns(input, new RowSelection(operations, transactionIndexes, commitTimestamps, true))
+                ? readTypedColumns(input, selection.orderRows(operations, transactionIndexes, commitTimestamps, true))
                 : readColumns(input, keyCount);
         Map<Integer, DataType> roundedTypes = formatVersion == 1 ? Map.of() : readRoundedTypes(input, sentRows);
         if (validates) {

@@ -3,50 +3,72 @@ package io.livemirror.protocol.change;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.ToIntFunction;
 
 /**
  * The arrays of the columns of one decoded batch. The next batch that is decoded with them overwrites them, which spares
  * the garbage collector most of what replay would allocate. An array can be longer than requested. For one thread.
  */
 public final class DecodeArrays {
-    /** Later and longer arrays are not kept, which bounds the retained memory to 3.3 MiB. */
-    private static final int MAX_ARRAY_COUNT = 128;
+    /** The arrays of one element type. That is twice what a client's full batch needs. */
+    private static final int MAX_POOL_BYTES = 1 << 20;
 
-    private static final int MAX_ELEMENT_COUNT = 2048;
+    private static final int MAX_ARRAY_COUNT = 512;
 
-    private final ArrayPool<long[]> longArrays = new ArrayPool<>(long[]::new, array -> array.length);
-    private final ArrayPool<int[]> intArrays = new ArrayPool<>(int[]::new, array -> array.length);
-    private final ArrayPool<byte[]> byteArrays = new ArrayPool<>(byte[]::new, array -> array.length);
+    private final ArrayPool<long[]> longArrays = new ArrayPool<>(long[]::new, Long.BYTES);
+    private final ArrayPool<int[]> intArrays = new ArrayPool<>(int[]::new, Integer.BYTES);
+    private final ArrayPool<byte[]> byteArrays = new ArrayPool<>(byte[]::new, Byte.BYTES);
 
     private static final class ArrayPool<T> {
         private final List<T> arrays = new ArrayList<>();
         private final IntFunction<T> allocator;
-        private final ToIntFunction<T> lengthGetter;
+        private final int[] lengths = new int[MAX_ARRAY_COUNT];
+        private final int maxElementCount;
+        private long elementCount;
         private int usedCount;
+        private boolean isFull;
 
-        ArrayPool(IntFunction<T> allocator, ToIntFunction<T> lengthGetter) {
+        ArrayPool(IntFunction<T> allocator, int elementBytes) {
             this.allocator = allocator;
-            this.lengthGetter = lengthGetter;
+            maxElementCount = MAX_POOL_BYTES / elementBytes;
         }
 
         T acquireArray(int length) {
-            if (length > MAX_ELEMENT_COUNT || usedCount == MAX_ARRAY_COUNT) {
+            if (usedCount == MAX_ARRAY_COUNT) {
                 return allocator.apply(length);
             }
             if (usedCount == arrays.size()) {
-                arrays.add(allocator.apply(length));
-            } else if (lengthGetter.applyAsInt(arrays.get(usedCount)) < length) {
-                arrays.set(usedCount, allocator.apply(Math.min(2 * length, MAX_ELEMENT_COUNT)));
+                arrays.add(allocator.apply(0));
+                lengths[usedCount] = 0;
+            }
+            int keptLength = lengths[usedCount];
+            if (keptLength < length) {
+                int newLength = length + length / 4;
+                if (elementCount + newLength - keptLength > maxElementCount) {
+                    isFull = true;
+                    return allocator.apply(length);
+                }
+                arrays.set(usedCount, allocator.apply(newLength));
+                lengths[usedCount] = newLength;
+                elementCount += newLength - keptLength;
             }
             return arrays.get(usedCount++);
+        }
+
+        /** A full pool starts over, because its long arrays can be at the positions of earlier batches' columns. */
+        void releaseArrays() {
+            usedCount = 0;
+            if (isFull) {
+                arrays.clear();
+                elementCount = 0;
+                isFull = false;
+            }
         }
     }
 
     void releaseAll() {
-        longArrays.usedCount = 0;
-        intArrays.usedCount = 0;
-        byteArrays.usedCount = 0;
+        longArrays.releaseArrays();
+        intArrays.releaseArrays();
+        byteArrays.releaseArrays();
     }
 
     long[] acquireLongs(int length) {

@@ -7,22 +7,31 @@ import org.jspecify.annotations.Nullable;
  * are close together, and then the others. It selects the rows in which one column at a time has a value.
  */
 final class RowSelection {
-    final int rowCount;
-    final int insertCount;
-    final int[] orderedRows;
+    private static final int MAX_REUSED_CHANGE_COUNT = 4096;
+    private static final ThreadLocal<RowSelection> INSTANCES = ThreadLocal.withInitial(RowSelection::new);
+
+    int rowCount;
+    int insertCount;
+    int[] orderedRows = {};
+
     /** By row index, the commit timestamp of the row's transaction. */
-    final long[] commitTimestamps;
+    long[] commitTimestamps = {};
 
     /** The first {@link #selectedCount} elements are row indexes, of which {@link #selectedInsertCount} are of inserts. */
-    int[] selectedRows;
+    int[] selectedRows = {};
 
     int selectedCount;
     int selectedInsertCount;
 
-    private final int[] filteredRows;
+    private int[] filteredRows = {};
 
-    /** Orders the keys of the changes if {@code ordersKeys}, and otherwise their rows. */
-    RowSelection(byte[] operations, int[] transactionIndexes, long[] timestamps, boolean ordersKeys) {
+    /** Returns a selection for a table with {@code changeCount} changes, which is valid until the thread's next call. */
+    static RowSelection acquireSelection(int changeCount) {
+        return changeCount <= MAX_REUSED_CHANGE_COUNT ? INSTANCES.get() : new RowSelection();
+    }
+
+    /** Orders the keys of the changes if {@code ordersKeys}, and otherwise their rows. Returns itself. */
+    RowSelection orderRows(byte[] operations, int[] transactionIndexes, long[] timestamps, boolean ordersKeys) {
         int count = 0;
         int firstRunCount = 0;
         for (byte operation : operations) {
@@ -32,9 +41,11 @@ final class RowSelection {
         rowCount = count;
         insertCount = ordersKeys ? 0 : firstRunCount;
         // The loops store without a branch, and so can write one element more.
-        orderedRows = new int[rowCount + 1];
-        filteredRows = new int[rowCount + 1];
-        commitTimestamps = new long[rowCount + 1];
+        if (orderedRows.length <= rowCount) {
+            commitTimestamps = new long[rowCount + rowCount / 4 + 1];
+            filteredRows = new int[commitTimestamps.length];
+            orderedRows = new int[commitTimestamps.length];
+        }
         selectedRows = orderedRows;
         for (int index = 0, rowIndex = 0, insertIndex = 0; rowIndex < rowCount; index++) {
             int rowStep = countRows(operations[index], ordersKeys);
@@ -45,6 +56,7 @@ final class RowSelection {
             rowIndex += rowStep;
             insertIndex += insertStep;
         }
+        return this;
     }
 
     /** Selects the rows that are not {@code absent}. Null selects all. */

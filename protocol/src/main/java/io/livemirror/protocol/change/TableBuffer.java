@@ -170,8 +170,9 @@ final class TableBuffer {
             rows.drainTo(output);
             keys.drainTo(output);
         } else {
-            rows.drainTo(output, encoder, new RowSelection(codes, indexes, commitTimestamps, false));
-            keys.drainTo(output, encoder, new RowSelection(codes, indexes, commitTimestamps, true));
+            RowSelection selection = RowSelection.acquireSelection(changeCount);
+            rows.drainTo(output, encoder, selection.orderRows(codes, indexes, commitTimestamps, false));
+            keys.drainTo(output, encoder, selection.orderRows(codes, indexes, commitTimestamps, true));
         }
         output.writeUnsigned(roundedColumns.cardinality());
         for (int index = roundedColumns.nextSetBit(0); index >= 0; index = roundedColumns.nextSetBit(index + 1)) {

@@ -79,6 +79,10 @@ public final class SourceNode implements IngestService, ServingStores {
     private final IngestEnvironment ingestEnvironment;
     private final IntHashSet restoringSourceIds = new IntHashSet();
     private final IntHashSet backloggedSourceIds = new IntHashSet();
+
+    /** Decoded batches would then wait long enough to be copied by the collector, so replay decodes them again instead. */
+    private volatile boolean hasSeveralBacklogs;
+
     private final ObjectService objects;
     private final Set<SenderLink> senderLinks = new LinkedHashSet<>();
 
@@ -178,8 +182,9 @@ public final class SourceNode implements IngestService, ServingStores {
     public void receiveFrame(SenderLink link, IngestMessage.Frame frame) {
         List<IncomingMessage> messages = new ArrayList<>(frame.envelopes().size());
         for (Envelope envelope : frame.envelopes()) {
-            boolean isServed = stores.containsKey(envelope.sourceId());
-            messages.add(new IncomingMessage(link, envelope, frame.clockOffsetMicros(), isServed, ingestEnvironment));
+            boolean keepsDecoded = !hasSeveralBacklogs && stores.containsKey(envelope.sourceId());
+            messages.add(
+                    new IncomingMessage(link, envelope, frame.clockOffsetMicros(), keepsDecoded, ingestEnvironment));
         }
         logExecutor.execute(() -> {
             senderLinks.add(link);
@@ -369,12 +374,11 @@ public final class SourceNode implements IngestService, ServingStores {
 
     /** Records whether a replica has a backlog, and returns whether it has the oldest watermark of those that do. */
     boolean updateBacklog(int sourceId, boolean hasBacklog) {
-        if (!hasBacklog) {
-            backloggedSourceIds.remove(sourceId);
-            return false;
+        if (hasBacklog ? backloggedSourceIds.add(sourceId) : backloggedSourceIds.remove(sourceId)) {
+            hasSeveralBacklogs = backloggedSourceIds.size() > 1;
         }
-        backloggedSourceIds.add(sourceId);
-        return sourceId == Collections.min(backloggedSourceIds, Comparator.comparingLong(this::getServedWatermark));
+        return hasBacklog
+                && sourceId == Collections.min(backloggedSourceIds, Comparator.comparingLong(this::getServedWatermark));
     }
 
     private long getServedWatermark(int sourceId) {

@@ -62,7 +62,7 @@ final class BatchAppender {
                 : BatchSequencer.sequenceBatch(tail.getState(), tail.getSourceClock(), batch, valid);
         for (SourceEntry.Changes entry : entries) {
             if (valid != null && entry.startIndex() < entry.endIndex() && batch.part == null) {
-                tail.keepDecoded(tail.appendEntry(entry, batch.encoded), valid.decoded());
+                tail.keepDecoded(tail.appendEntry(entry, batch.encoded), valid.decoded(), batch.encoded);
             } else {
                 tail.appendEntry(entry, LogEntry.NO_BYTES);
             }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A batch, or a part of one, between its arrival and the log. */
 final class IncomingBatch {
-    /** Validating this many decoded bytes takes about a millisecond. */
-    private static final int MAX_INLINE_BYTES = 256 << 10;
+    /** Validating this many decoded bytes takes about a millisecond. It includes a client's full batch, of over 512 KiB. */
+    private static final int MAX_INLINE_BYTES = 640 << 10;
 
     final byte[] encoded;
     final @Nullable BatchPart part;

@@ -8,6 +8,7 @@ import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.change.ChangeBatch;
+import io.livemirror.protocol.change.ChangeBatchCodec;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongConsumer;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Follows the end of a member's log, which may be uncommitted, and appends to it. For the log thread. */
 public final class LogTail {
     private static final int MAX_DECODED_COUNT = 8;
+    private static final int MAX_DECODED_BYTES = 2 << 20;
 
     private final Queue<DecodedBody> decodedBodies = new ArrayDeque<>();
     private final LagTracer lagTracer = new LagTracer();
@@ -31,7 +33,7 @@ public final class LogTail {
     private long entryTerm;
     private long digest;
 
-    private record DecodedBody(long index, ChangeBatch batch) {}
+    private record DecodedBody(long index, ChangeBatch batch, int byteCount) {}
 
     public LogTail(RaftGroup group, int nodeId, LongSupplier horizonMicros) {
         this.group = group;
@@ -103,9 +105,16 @@ public final class LogTail {
         return index;
     }
 
-    void keepDecoded(long entryIndex, @Nullable ChangeBatch batch) {
-        if (batch != null && decodedBodies.size() < MAX_DECODED_COUNT) {
-            decodedBodies.add(new DecodedBody(entryIndex, batch));
+    void keepDecoded(long entryIndex, @Nullable ChangeBatch batch, byte[] encoded) {
+        if (batch == null || decodedBodies.size() == MAX_DECODED_COUNT) {
+            return;
+        }
+        int keptBytes = 0;
+        for (DecodedBody body : decodedBodies) {
+            keptBytes += body.byteCount();
+        }
+        if (keptBytes < MAX_DECODED_BYTES) {
+            decodedBodies.add(new DecodedBody(entryIndex, batch, ChangeBatchCodec.readDecodedBytes(encoded)));
         }
     }
 
