@@ -41,7 +41,7 @@ final class ColumnDecoder {
         }
         if (sharedLength > 0) {
             byte[] text = input.allocatePaddedBytes(sharedLength);
-            HuffmanCodec.readText(input, text, sharedLength);
+            HuffmanDecoder.readText(input, text, sharedLength);
             for (int index = sharedColumnIndexes.nextSetBit(0);
                     index >= 0;
                     index = sharedColumnIndexes.nextSetBit(index + 1)) {
