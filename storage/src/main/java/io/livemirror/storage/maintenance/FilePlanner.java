@@ -22,6 +22,9 @@ public final class FilePlanner {
     /** What a file costs scans and the node's bookkeeping, in dead rows, as a fraction of the largest file. */
     private static final int FILE_COST_DIVISOR = 24;
 
+    /** A file whose rows are being deleted costs at most this fraction of its table's rows. */
+    private static final int TABLE_COST_DIVISOR = 128;
+
     /** A file costs scans the same however wide its rows are, but copying it does not. Above this size, its cost in rows shrinks. */
     private static final int NARROW_ROW_BYTES = 64;
 
@@ -254,6 +257,12 @@ public final class FilePlanner {
         /** Returns the dead rows and the cost of the files that a rewrite removes, per row that it copies. */
         double computeRatio() {
             long narrowFileCost = configuration.maxFileRowCount() / FILE_COST_DIVISOR;
+            if (deadRowCount > keptRowCount / 8) {
+                // These files will be rewritten anyway. In a small table, the merge would decide when, and copy rows
+                // that die soon.
+                long tableRowCount = table.getTracker().getTotals().uploadedRowCount();
+                narrowFileCost = Math.clamp(tableRowCount / TABLE_COST_DIVISOR, narrowFileCost / 4, narrowFileCost);
+            }
             // The size of a file of less than a block is mostly its metadata.
             long rowBytes = keptBytes / Math.max(keptRowCount, (long) (end - start) * EncodedColumn.BLOCK_ROW_COUNT);
             long fileCost = narrowFileCost * NARROW_ROW_BYTES / Math.max(NARROW_ROW_BYTES, rowBytes);
