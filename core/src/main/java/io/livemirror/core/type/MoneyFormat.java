@@ -3,7 +3,9 @@ package io.livemirror.core.type;
 import io.livemirror.core.error.LivemirrorException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,6 +28,9 @@ public record MoneyFormat(
     public static final int SAMPLE_AMOUNT = 11_111_111;
 
     private static final Pattern SAMPLE_NUMBER = Pattern.compile("1.*?(\\D+)(1+)(?:(\\D)(0+))?(?=\\D*$)");
+
+    /** There is one format per locale of a source. */
+    private static final Map<MoneyFormat, Pattern> AMOUNT_PATTERNS = new ConcurrentHashMap<>();
 
     /** Returns the format in which PostgreSQL printed {@link #SAMPLE_AMOUNT} and its negation. */
     public static MoneyFormat fromSamples(String positiveText, String negativeText) {
@@ -75,10 +80,8 @@ public record MoneyFormat(
 
     /** Accepts a sign or a parenthesis, and the currency symbol, on either side of the number. */
     Money parseAmount(String text) {
-        String symbol = Pattern.quote(positivePattern.replace("#", "").strip());
-        Matcher parts = Pattern.compile(
-                        "\\s*+(?:%1$s)?\\s*+([-+(]?)\\s*+(?:%1$s)?\\s*+((?:\\d|%2$s)*+)(?:%3$s((?:\\d|%2$s)*+))?((?:[-+)\\s]|%1$s)*+)"
-                                .formatted(symbol, Pattern.quote(groupSeparator), Pattern.quote(decimalPoint)))
+        Matcher parts = AMOUNT_PATTERNS
+                .computeIfAbsent(this, MoneyFormat::compileAmountPattern)
                 .matcher(text);
         if (!parts.matches()) {
             throw TextFormat.createInvalidSyntax(TypeKind.MONEY, text);
@@ -90,5 +93,12 @@ public record MoneyFormat(
                 || parts.group(4).contains("-");
         return roundDecimal(
                 NumberText.parseNumeric((isNegative ? "-" : "") + number).toBigDecimal());
+    }
+
+    private Pattern compileAmountPattern() {
+        String symbol = Pattern.quote(positivePattern.replace("#", "").strip());
+        return Pattern.compile(
+                "\\s*+(?:%1$s)?\\s*+([-+(]?)\\s*+(?:%1$s)?\\s*+((?:\\d|%2$s)*+)(?:%3$s((?:\\d|%2$s)*+))?((?:[-+)\\s]|%1$s)*+)"
+                        .formatted(symbol, Pattern.quote(groupSeparator), Pattern.quote(decimalPoint)));
     }
 }

@@ -40,8 +40,11 @@ public final class ValueValidator {
             case BYTEA -> true;
             case UUID -> length == 16;
             case ARRAY -> Utf8.isValidText(data, start, length) && isValidArray(type, data, start, length);
-            case MONEY, INET, CIDR ->
-                Utf8.isValidText(data, start, length) && isCanonicalText(type, data, start, length);
+            case MONEY -> {
+                byte[] canonical = Money.fromBytes(data, start, length).toBytes();
+                yield Arrays.equals(canonical, 0, canonical.length, data, start, start + length);
+            }
+            case INET, CIDR -> Utf8.isValidText(data, start, length) && isCanonicalText(type, data, start, length);
             case TEXT, VARCHAR, CITEXT, ENUM, OPAQUE -> isValidString(type, data, start, length);
             case CHAR ->
                 isValidString(type, data, start, length)

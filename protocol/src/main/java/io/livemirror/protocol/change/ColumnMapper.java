@@ -276,31 +276,26 @@ final class ColumnMapper {
 
     private void validateValues(SentColumn sent, ColumnSchema column, int rowCount) {
         DataType type = sent.type();
-        if (sent.vector() instanceof LongVector longs) {
-            long[] values = longs.values();
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (!ValueValidator.isValidLong(type, values[rowIndex])) {
-                    checkAbsent(sent, column, rowIndex);
-                }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            // A parser would reject the empty bytes of an absent value with an exception, which takes microseconds.
+            if (sent.vector().isNull(rowIndex) || sent.isOmitted(rowIndex)) {
+                continue;
             }
-        } else if (sent.vector() instanceof BytesVector bytes) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (!ValueValidator.isValidBytes(
-                        type, bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex])) {
-                    checkAbsent(sent, column, rowIndex);
-                }
+            if (sent.vector() instanceof LongVector longs
+                    && !ValueValidator.isValidLong(type, longs.values()[rowIndex])) {
+                throw createInvalidValue(column, type, "value " + longs.values()[rowIndex]);
+            }
+            if (sent.vector() instanceof BytesVector bytes
+                    && !ValueValidator.isValidBytes(
+                            type, bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex])) {
+                throw createInvalidValue(column, type, "a value");
             }
         }
     }
 
-    private void checkAbsent(SentColumn sent, ColumnSchema column, int rowIndex) {
-        if (!sent.vector().isNull(rowIndex) && !sent.isOmitted(rowIndex)) {
-            String value = sent.vector() instanceof LongVector longs ? "value " + longs.values()[rowIndex] : "a value";
-            throw createInvalid(
-                    SqlState.INVALID_BINARY_REPRESENTATION,
-                    column,
-                    value + " is not a valid " + sent.type().formatName());
-        }
+    private LivemirrorException createInvalidValue(ColumnSchema column, DataType type, String description) {
+        return createInvalid(
+                SqlState.INVALID_BINARY_REPRESENTATION, column, description + " is not a valid " + type.formatName());
     }
 
     private LivemirrorException createInvalid(SqlState state, ColumnSchema column, String cause) {
