@@ -181,17 +181,24 @@ final class BatchInput {
         byte[] data = reusedArrays == null ? new byte[(int) length] : reusedArrays.acquireBytes((int) length);
         if (compressedLength == 0) {
             System.arraycopy(bytes, start, data, 0, (int) length);
-            return data;
+        } else {
+            decompressBytes(bytes, start, compressedLength, data, (int) length);
         }
+        return data;
+    }
+
+    /** Throws unless the LZ4 bytes decompress to exactly {@code length} bytes. */
+    static void decompressBytes(byte[] source, int start, int compressedLength, byte[] target, int length) {
         try {
-            int actualLength = DECOMPRESSOR.decompress(bytes, start, compressedLength, data, 0, (int) length);
+            int actualLength = compressedLength == 0
+                    ? 0
+                    : DECOMPRESSOR.decompress(source, start, compressedLength, target, 0, length);
             if (actualLength != length) {
                 throw createMalformed("a column has %d bytes instead of %d".formatted(actualLength, length));
             }
         } catch (LZ4Exception e) {
             throw createMalformed(String.valueOf(e.getMessage()));
         }
-        return data;
     }
 
     void stopReusingArrays() {

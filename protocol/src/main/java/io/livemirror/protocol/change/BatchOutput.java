@@ -98,6 +98,11 @@ final class BatchOutput {
         return 0;
     }
 
+    /** Returns the array with the last result of {@link #compressBytes}. */
+    byte[] getCompressedBytes() {
+        return compressed;
+    }
+
     /** Writes {@code compressedLength}, and then the last result of {@link #compressBytes}, or the plain bytes if it is 0. */
     void writeCompressed(byte[] data, int length, int compressedLength) {
         writeUnsigned(compressedLength);

@@ -66,7 +66,7 @@ final class ColumnDecoder {
         }
         int header = input.readByte();
         int encoding = header >>> ColumnEncoding.STATE_BITS;
-        if (encoding > (holdsLongs ? ColumnEncoding.TWO_RUNS : ColumnEncoding.SHARED_TEXT)) {
+        if (encoding > (holdsLongs ? ColumnEncoding.TWO_RUNS : ColumnEncoding.REPETITIVE_TEXT)) {
             throw createMalformed("columnId=%d of type %s has encoding=%d".formatted(id, type.formatName(), encoding));
         }
         boolean[] nulls = (header & ChangeRow.NULL) == 0 ? null : readBitmap(0);
@@ -141,6 +141,7 @@ final class ColumnDecoder {
                 AlphabetCodec.readValues(input, length, count, data);
             }
             case ColumnEncoding.BYTES -> data = input.readCompressed(readLengths(count));
+            case ColumnEncoding.REPETITIVE_TEXT -> data = readRepetitiveText(readLengths(count));
             default -> {
                 long byteCount = readLengths(count);
                 input.chargeAllocation(byteCount);
@@ -150,6 +151,15 @@ final class ColumnDecoder {
         }
         computeBounds(absent, firstStart, starts, lengths);
         return new BytesVector(data, starts, lengths, nulls);
+    }
+
+    private byte[] readRepetitiveText(long byteCount) {
+        byte[] data = input.allocateColumnBytes(byteCount);
+        int compressedLength = input.readBounded("compressedLength", (int) byteCount);
+        byte[] compressed = input.allocatePaddedBytes(compressedLength);
+        HuffmanDecoder.readText(input, compressed, compressedLength);
+        BatchInput.decompressBytes(compressed, 0, compressedLength, data, (int) byteCount);
+        return data;
     }
 
     /** Reads into {@link #scratch}, and returns the sum. */

@@ -91,10 +91,19 @@ final class ColumnEncoder {
                     ? compressRepetitiveText(data, byteCount, lz4Backoffs, column.position)
                     : kind == TypeKind.UUID ? 0 : output.compressBytes(data, byteCount);
             boolean isShared = isText && compressedLength == 0;
-            writeHeader(column, rows, stateUnion, isShared ? ColumnEncoding.SHARED_TEXT : ColumnEncoding.BYTES);
+            writeHeader(
+                    column,
+                    rows,
+                    stateUnion,
+                    isShared
+                            ? ColumnEncoding.SHARED_TEXT
+                            : isText ? ColumnEncoding.REPETITIVE_TEXT : ColumnEncoding.BYTES);
             output.writePacked(lengths, count);
             if (isShared) {
                 appendSharedText(data, byteCount);
+            } else if (isText) {
+                output.writeUnsigned(compressedLength);
+                huffman.writeText(output, output.getCompressedBytes(), compressedLength);
             } else {
                 output.writeCompressed(data, byteCount, compressedLength);
             }

@@ -15,6 +15,9 @@ final class ColumnEncoding {
     /** The lengths. The bytes of all such columns follow the last column, as one text of {@link HuffmanCodec}. */
     static final int SHARED_TEXT = 5;
 
+    /** The lengths, and then LZ4 bytes as a text of {@link HuffmanCodec}. */
+    static final int REPETITIVE_TEXT = 6;
+
     /** A column's header has its encoding above the union of its rows' states. */
     static final int STATE_BITS = 2;
 
