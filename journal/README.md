@@ -65,6 +65,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Regular expressions](decisions/regular-expressions.md)
 - [Rejoins, slow leaders and silent leaders](decisions/rejoin.md)
 - [The cost of replay](decisions/replay-cost.md)
+- [A second pass over the write path](decisions/write-path-cpu.md)
 - [The replicated log](decisions/replicated-log.md)
 - [Reserving replay's memory, CPU and disk](decisions/resource-isolation.md)
 - [One install step, and checkpoints that any replica can continue](decisions/rewrite-and-checkpoint.md)
