@@ -38,7 +38,17 @@ public record PreparedStatement(
     }
 
     boolean hasEnum() {
-        return streamTypes().anyMatch(type -> type.details() instanceof EnumType);
+        for (DataType type : parameterTypes) {
+            if (type.details() instanceof EnumType) {
+                return true;
+            }
+        }
+        for (Column column : columns == null ? List.<Column>of() : columns) {
+            if (column.type().details() instanceof EnumType) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Stream<DataType> streamTypes() {

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +45,15 @@ import org.jspecify.annotations.Nullable;
  * The form in which a fragment is sent: a version byte, then length-prefixed parts. They are a {@link Header} in Smile,
  * the batches of each broadcast followed by an empty part, one batch per runtime filter, and the stage. The header has nothing
  * that changes from run to run, so that it can be cached.
+ *
+ * <p>Version 2, which needs feature level 3, is for a plan that runs with other literals than before. Its header has a {@link PlanTemplate},
+ * follows its own digest, and precedes the template's arguments.
  */
 final class FragmentCodec {
     static final String REQUEST_PURPOSE = "sending the broadcast inputs of a join";
 
     private static final byte FORMAT_VERSION = 1;
+    private static final byte TEMPLATE_VERSION = 2;
 
     private static final int MAX_NESTING_DEPTH = 100_000;
 
@@ -68,7 +73,9 @@ final class FragmentCodec {
 
     // Dashboards repeat their plans, and writing or parsing one costs as much as scanning a small table.
     private final HeaderCache<Integer, EncodedHeader> encodedHeaders = new HeaderCache<>();
+    private final HeaderCache<Integer, EncodedHeader> encodedTemplates = new HeaderCache<>();
     private final HeaderCache<UUID, Header> cachedHeaders = new HeaderCache<>();
+    private final BooleanSupplier hasLevel3;
 
     /** A fragment without its rows, and the settings of its query. */
     record Header(
@@ -81,9 +88,27 @@ final class FragmentCodec {
             String timeZone,
             long memoryLimitBytes,
             boolean isAggregateCacheEnabled,
-            boolean isAnalyzed) {}
+            boolean isAnalyzed) {
+        Header withPlan(PlanNode newPlan) {
+            return new Header(
+                    newPlan,
+                    broadcastCteIds,
+                    filterColumns,
+                    maxGroupCount,
+                    isCollected,
+                    hasStage,
+                    timeZone,
+                    memoryLimitBytes,
+                    isAggregateCacheEnabled,
+                    isAnalyzed);
+        }
+    }
 
     private record EncodedHeader(Header header, byte[] content, UUID digest, Set<Integer> cachingNodeIds) {}
+
+    FragmentCodec(BooleanSupplier hasLevel3) {
+        this.hasLevel3 = hasLevel3;
+    }
 
     FragmentRequest encodeRequest(Gather gather, Fragment fragment, QueryRuntime runtime, MemoryReservation memory) {
         List<Integer> broadcasts = new ArrayList<>();
@@ -110,26 +135,40 @@ final class FragmentCodec {
             stage.nodeIds().forEach(part::putInt);
             parts.add(part.array());
         }
-        EncodedHeader header = encodeHeader(
-                gather,
-                new Header(
-                        fragment.plan(),
-                        broadcasts,
-                        fragment.filters().stream().map(ColumnFilter::column).toList(),
-                        fragment.maxGroupCount(),
-                        fragment.isCollected(),
-                        stage != null,
-                        runtime.evaluationContext().getTimeZone().getId(),
-                        runtime.memory().getLimitBytes(),
-                        runtime.isAggregateCacheEnabled(),
-                        runtime.counters() != null));
+        Header fields = new Header(
+                fragment.plan(),
+                broadcasts,
+                fragment.filters().stream().map(ColumnFilter::column).toList(),
+                fragment.maxGroupCount(),
+                fragment.isCollected(),
+                stage != null,
+                runtime.evaluationContext().getTimeZone().getId(),
+                runtime.memory().getLimitBytes(),
+                runtime.isAggregateCacheEnabled(),
+                runtime.counters() != null);
+        EncodedHeader previous = encodedHeaders.findValue(System.identityHashCode(gather));
+        PlanTemplate template = hasLevel3.getAsBoolean() && previous != null && !previous.header.equals(fields)
+                ? PlanTemplate.create(fields.plan)
+                : null;
+        EncodedHeader header = template == null
+                ? encodeHeader(encodedHeaders, gather, fields)
+                : encodeHeader(encodedTemplates, gather, fields.withPlan(template.plan()));
+        if (template != null) {
+            parts.addFirst(template.encodeArguments());
+        }
         boolean isCacheable = parts.isEmpty() && header.content.length <= HeaderCache.MAX_HEADER_BYTES;
         parts.addFirst(header.content);
+        if (template != null) {
+            parts.addFirst(ByteBuffer.allocate(2 * Long.BYTES)
+                    .putLong(header.digest.getMostSignificantBits())
+                    .putLong(header.digest.getLeastSignificantBits())
+                    .array());
+        }
         ByteBuffer request = ByteBuffer.allocate(1
                         + parts.stream()
                                 .mapToInt(part -> Integer.BYTES + part.length)
                                 .sum())
-                .put(FORMAT_VERSION);
+                .put(template == null ? FORMAT_VERSION : TEMPLATE_VERSION);
         parts.forEach(part -> request.putInt(part.length).put(part));
         return new FragmentRequest(request.flip(), isCacheable ? header.digest : null, header.cachingNodeIds);
     }
@@ -142,11 +181,22 @@ final class FragmentCodec {
     /** Reads the start of a request. {@link #decodeFragment} reads the rest. */
     Header decodeHeader(ByteBuffer request) {
         byte version = request.get();
+        if (version == TEMPLATE_VERSION) {
+            ByteBuffer digest = readPart(request);
+            ByteBuffer content = readPart(request);
+            Header template = Objects.requireNonNullElseGet(
+                    findHeader(new UUID(digest.getLong(), digest.getLong())), () -> decodeHeaderContent(content));
+            return template.withPlan(PlanTemplate.restorePlan(template.plan, readPart(request)));
+        }
         if (version != FORMAT_VERSION) {
             throw LivemirrorException.createUnsupported("fragment format version " + version);
         }
-        byte[] content = new byte[request.getInt()];
-        request.get(content);
+        return decodeHeaderContent(readPart(request));
+    }
+
+    private Header decodeHeaderContent(ByteBuffer part) {
+        byte[] content = new byte[part.remaining()];
+        part.get(content);
         UUID digest = computeDigest(content);
         Header header = cachedHeaders.findValue(digest);
         if (header == null) {
@@ -179,15 +229,15 @@ final class FragmentCodec {
     }
 
     /** A cached plan keeps its identity, so that finds the header of its last run without hashing the plan. */
-    private EncodedHeader encodeHeader(Gather gather, Header header) {
-        EncodedHeader previous = encodedHeaders.findValue(System.identityHashCode(gather));
+    private static EncodedHeader encodeHeader(HeaderCache<Integer, EncodedHeader> cache, Gather gather, Header header) {
+        EncodedHeader previous = cache.findValue(System.identityHashCode(gather));
         if (previous != null && previous.header.equals(header)) {
             return previous;
         }
         byte[] content = encodeValue(header);
         EncodedHeader encoded =
                 new EncodedHeader(header, content, computeDigest(content), ConcurrentHashMap.newKeySet());
-        encodedHeaders.putValue(System.identityHashCode(gather), encoded, content.length);
+        cache.putValue(System.identityHashCode(gather), encoded, content.length);
         return encoded;
     }
 

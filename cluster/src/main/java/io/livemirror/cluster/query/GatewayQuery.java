@@ -80,7 +80,21 @@ final class GatewayQuery {
     }
 
     void start(Runnable completionListener) {
-        task.start(() -> {
+        task.start(createBody(completionListener));
+    }
+
+    /** Runs the whole query on the session's thread. Returns false, with no row delivered, if it must run again on a thread of its own. */
+    boolean runOnCaller(Runnable completionListener) {
+        task.runOnCaller(createBody(completionListener));
+        if (task.hasAbandonedCallerThread()) {
+            result.close();
+            services.costs.recordLongRun(request.plan(), request.isAggregateCacheEnabled());
+        }
+        return !task.hasAbandonedCallerThread();
+    }
+
+    private Runnable createBody(Runnable completionListener) {
+        return () -> {
             try {
                 PlanStatistics statistics = executeQuery();
                 task.recordCpuTime();
@@ -96,10 +110,11 @@ final class GatewayQuery {
                 if (permit != null && permit.isGranted()) {
                     services.costs.recordCost(request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
                 }
+                streamedSnapshot = null;
                 completionListener.run();
                 suspendedOrEnded.countDown();
             }
-        });
+        };
     }
 
     /** Returns for how many calls in a row the query has used no CPU time although it waits for no node or client. For the timer. */

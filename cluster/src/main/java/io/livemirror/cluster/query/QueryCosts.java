@@ -1,7 +1,10 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.PlanRewriter;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -11,14 +14,29 @@ import org.jspecify.annotations.Nullable;
 /** The CPU time that recent plans took on their busiest node, by which their next runs are admitted. Thread-safe. */
 final class QueryCosts {
     private static final int SLOT_COUNT = 4096;
+    private static final int OWN_THREAD_RUN_COUNT = 64;
     private static final long ESTIMATED_NANOS_PER_ROW = 2;
     private static final long MAX_SMALL_ROW_COUNT = 1_000_000;
-    private static final long MAX_CHEAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_CHEAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Indexed by the plan's identity hash, so that no plan stays reachable. A collision only misjudges one run. */
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
 
-    private record Entry(int planHash, long lastNanos, long previousNanos, long lowestNanos) {}
+    /**
+     * @param isRepeatable whether a run has no effect on its session
+     * @param ownThreadRunCount how many more runs get a thread of their own, because one has needed that
+     */
+    private record Entry(
+            int planHash,
+            long lastNanos,
+            long previousNanos,
+            long lowestNanos,
+            boolean isRepeatable,
+            int ownThreadRunCount) {
+        boolean isCheap() {
+            return Math.min(lastNanos, previousNanos) < MAX_CHEAP_NANOS;
+        }
+    }
 
     /**
      * Returns the lower of the last two costs, because one run may have missed a cache, or else a guess from the row counts. A
@@ -46,7 +64,28 @@ final class QueryCosts {
 
     boolean isCheap(PlanNode plan, boolean usesCache) {
         Entry entry = findEntry(hashPlan(plan, usesCache));
-        return entry != null && Math.min(entry.lastNanos, entry.previousNanos) < MAX_CHEAP_NANOS;
+        return entry != null && entry.isCheap();
+    }
+
+    /** Returns whether the next run is likely to finish on its session's thread, and can start again if not. */
+    boolean mayRunOnCaller(PlanNode plan, boolean usesCache) {
+        Entry entry = findEntry(hashPlan(plan, usesCache));
+        return entry != null && entry.isCheap() && entry.isRepeatable && entry.ownThreadRunCount == 0;
+    }
+
+    void recordLongRun(PlanNode plan, boolean usesCache) {
+        Entry entry = findEntry(hashPlan(plan, usesCache));
+        if (entry != null) {
+            entries.set(
+                    entry.planHash & (SLOT_COUNT - 1),
+                    new Entry(
+                            entry.planHash,
+                            entry.lastNanos,
+                            entry.previousNanos,
+                            entry.lowestNanos,
+                            entry.isRepeatable,
+                            OWN_THREAD_RUN_COUNT));
+        }
     }
 
     void recordCost(PlanNode plan, boolean usesCache, long costNanos) {
@@ -55,9 +94,23 @@ final class QueryCosts {
         entries.set(
                 planHash & (SLOT_COUNT - 1),
                 previous == null
-                        ? new Entry(planHash, costNanos, costNanos, costNanos)
+                        ? new Entry(
+                                planHash,
+                                costNanos,
+                                costNanos,
+                                costNanos,
+                                !PlanRewriter.containsExpression(
+                                        plan,
+                                        node -> node instanceof Expression.Call
+                                                && ExpressionProperties.isVolatile(node)),
+                                0)
                         : new Entry(
-                                planHash, costNanos, previous.lastNanos, Math.min(costNanos, previous.lowestNanos)));
+                                planHash,
+                                costNanos,
+                                previous.lastNanos,
+                                Math.min(costNanos, previous.lowestNanos),
+                                previous.isRepeatable,
+                                Math.max(0, previous.ownThreadRunCount - 1)));
     }
 
     /** Sessions with and without the aggregate cache share a plan, but not its cost. */

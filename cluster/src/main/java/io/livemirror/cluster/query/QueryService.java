@@ -14,6 +14,7 @@ import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scheduler.QueryScheduler;
+import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
@@ -79,7 +80,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new QueryScheduler(options.threadCount(), memory),
                 memory,
                 new PinRegistry(transport.getLocalNodeId(), leases),
-                new FragmentCodec(),
+                new FragmentCodec(() -> catalogs.getCatalog().features().hasLevel3()),
                 new RejoiningNodes(Clock.SYSTEM),
                 new NodeCover(transport.getLocalNodeId()),
                 new CacheRefresher(stores, timer));
@@ -113,6 +114,17 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     @Override
     public QueryResult startQuery(QueryRequest request) {
+        return QueryTask.canRunOnCaller()
+                        && request.transactionSnapshot() == null
+                        && services.costs().mayRunOnCaller(request.plan(), request.isAggregateCacheEnabled())
+                ? new CallerRunResult(
+                        new GatewayQuery(services, chooseAdmission(request), request),
+                        queries,
+                        () -> startOnQueryThread(request))
+                : startOnQueryThread(request);
+    }
+
+    private QueryResult startOnQueryThread(QueryRequest request) {
         GatewayQuery query = new GatewayQuery(services, chooseAdmission(request), request);
         queries.add(query);
         query.start(() -> queries.remove(query));

@@ -138,7 +138,9 @@ class SelectiveReadTest {
         for (String sql : List.of(
                 "SELECT * FROM event WHERE code IN ('TRACKING77', 'TRACKING99999')",
                 "SELECT count(*) FROM event WHERE at BETWEEN to_timestamp(1700050000) AND to_timestamp(1700050009)",
-                "SELECT * FROM event a JOIN event b USING (at) WHERE a.code = 'TRACKING500'")) {
+                "SELECT * FROM event a JOIN event b USING (at) WHERE a.code = 'TRACKING500'",
+                "SELECT * FROM event a LEFT JOIN event b USING (code) WHERE a.at = to_timestamp(1700050000)",
+                "SELECT * FROM event a LEFT JOIN event b USING (code) WHERE a.at = to_timestamp(1700050000)")) {
             String plan = String.join("\n", Sql.queryRows(databases.livemirror, "EXPLAIN ANALYZE " + sql));
             assertThat(Pattern.compile("Rows scanned\\D+(\\d+)")
                             .matcher(plan)
@@ -153,6 +155,27 @@ class SelectiveReadTest {
                         "SELECT DISTINCT state FROM system.indexes WHERE index_name = 'event_at_idx'"))
                 .containsExactly("ready");
         Sql.execute(databases.livemirror, "DROP INDEX event_code_idx, event_at_idx");
+    }
+
+    /** After cheap runs a statement starts on its session's thread, which it must leave for a large result. */
+    @Test
+    void runsAPreparedStatementWithChangingCosts() throws SQLException {
+        databases.executeOnBoth(
+                "PREPARE find (bigint, bigint, text) AS SELECT id, code, $3 FROM parcel WHERE id BETWEEN $1 AND $2 AND (code IN ($3, 'x') OR hub IN (1, 3, 4))");
+        for (int run = 1; run <= 400; run++) {
+            String sql = "EXECUTE find (%d, %d, %s)"
+                    .formatted(
+                            run,
+                            run % 100 == 0 ? PARCEL_COUNT : run + 2,
+                            run % 3 == 0 ? "NULL" : "'TRACKING" + run * 7 + "'");
+            assertThat(Sql.queryRows(databases.livemirror, sql).stream()
+                            .sorted()
+                            .toList())
+                    .as(sql)
+                    .isEqualTo(Sql.queryRows(databases.postgres, sql).stream()
+                            .sorted()
+                            .toList());
+        }
     }
 
     @Test

@@ -36,6 +36,16 @@ public final class Expressions {
     private Expressions() {}
 
     public static List<Expression> getChildren(Expression expression) {
+        return switch (expression) {
+            case Literal _, ColumnReference _, Parameter _, OuterReference _ -> List.of();
+            case Comparison comparison -> List.of(comparison.left(), comparison.right());
+            case Call call -> call.arguments();
+            case And and -> and.operands();
+            default -> collectChildren(expression);
+        };
+    }
+
+    private static List<Expression> collectChildren(Expression expression) {
         List<Expression> children = new ArrayList<>();
         mapChildren(expression, child -> {
             children.add(child);
@@ -90,8 +100,15 @@ public final class Expressions {
     }
 
     public static boolean containsNode(Expression expression, Predicate<Expression> predicate) {
-        return predicate.test(expression)
-                || getChildren(expression).stream().anyMatch(child -> containsNode(child, predicate));
+        if (predicate.test(expression)) {
+            return true;
+        }
+        for (Expression child : getChildren(expression)) {
+            if (containsNode(child, predicate)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the indexes of the columns that {@code expression} reads. */

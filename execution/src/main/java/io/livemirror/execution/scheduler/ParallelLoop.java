@@ -92,7 +92,7 @@ final class ParallelLoop {
     private void processItems() {
         QueryThread thread = QueryThread.getCurrent();
         ParallelLoop previousLoop = thread.currentLoop;
-        ThreadBudget.Usage previousUsage = thread.budget.getUsage();
+        ThreadBudget.Usage previousUsage = thread.getBudget().getUsage();
         thread.currentLoop = this;
         try {
             LoopWorker worker = null;
@@ -120,7 +120,7 @@ final class ParallelLoop {
             recordFailure(QueryTask.convertFailure(e));
         } finally {
             thread.currentLoop = previousLoop;
-            thread.budget.restoreUsage(previousUsage);
+            thread.getBudget().restoreUsage(previousUsage);
         }
     }
 

@@ -71,6 +71,8 @@ public final class QueryTask {
     private volatile boolean isParallel;
     private volatile boolean hasSmallInput;
     private volatile boolean isStreaming;
+    private volatile boolean runsOnCaller;
+    private volatile boolean hasAbandonedCaller;
     private volatile @Nullable LivemirrorException cancellation;
 
     QueryTask(QueryScheduler scheduler, boolean hasFreshnessLimit) {
@@ -94,6 +96,39 @@ public final class QueryTask {
     public void start(Runnable body) {
         hasClient = true;
         scheduler.foreground.submitBody(this, body);
+    }
+
+    /** Returns a thread for a session, on which {@link #runOnCaller} can run its short queries. */
+    public static Thread createSessionThread(String name, Runnable body) {
+        return new QueryThread(name, body);
+    }
+
+    public static boolean canRunOnCaller() {
+        return Thread.currentThread() instanceof QueryThread thread
+                && thread.belongsToSession()
+                && thread.currentTask == null;
+    }
+
+    /**
+     * Runs {@code body} on the calling session's thread, which saves two thread switches. The task is cancelled, and
+     * {@link #hasAbandonedCallerThread} holds, if it would have to lower that thread's priority, or to wait for a disk or for its client.
+     */
+    public void runOnCaller(Runnable body) {
+        hasClient = true;
+        runsOnCaller = true;
+        QueryThread.getCurrent().runBorrowed(scheduler, this, body);
+    }
+
+    /** Does nothing unless the task runs in {@link #runOnCaller}. */
+    void abandonCallerThread() {
+        if (runsOnCaller) {
+            hasAbandonedCaller = true;
+            cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "the query needs a thread of its own"));
+        }
+    }
+
+    public boolean hasAbandonedCallerThread() {
+        return hasAbandonedCaller;
     }
 
     /** Like {@link #start}, for work that no client waits for. */
@@ -178,16 +213,18 @@ public final class QueryTask {
                 enableHelpers();
             }
             boolean mustMove = !thread.isInBackground() && !isShort();
-            if (!thread.hasSlot) {
+            if (mustMove && thread.belongsToSession()) {
+                abandonCallerThread();
+            } else if (!thread.hasSlot) {
                 if (mustMove) {
                     thread.moveToBackground();
                 }
-            } else if (mustMove || thread.pool.isSlotRequested(this, thread, nowNanos)) {
-                thread.pool.releaseSlot();
+            } else if (mustMove || thread.getPool().isSlotRequested(this, thread, nowNanos)) {
+                thread.getPool().releaseSlot();
                 if (mustMove) {
                     thread.moveToBackground();
                 }
-                thread.pool.acquireSlot(this, thread, timeoutNanos);
+                thread.getPool().acquireSlot(this, thread, timeoutNanos);
             }
             if (thread.isInBackground()) {
                 HeapGuard.SYSTEM.waitForFreeHeap(0);
@@ -238,6 +275,7 @@ public final class QueryTask {
         if (condition.getAsBoolean()) {
             return;
         }
+        abandonCallerThread();
         scheduler.suspendedThreadCount.incrementAndGet();
         try (MemoryReservation reservation = scheduler.suspendedMemory.createReservation()) {
             reservation.resize(
@@ -330,11 +368,11 @@ public final class QueryTask {
             return blockingCall.get();
         }
         thread.hasSlot = false;
-        thread.pool.releaseSlot();
+        thread.getPool().releaseSlot();
         try {
             return blockingCall.get();
         } finally {
-            thread.pool.acquireSlot(this, thread);
+            thread.getPool().acquireSlot(this, thread);
             thread.hasSlot = true;
         }
     }

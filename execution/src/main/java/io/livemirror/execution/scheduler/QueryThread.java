@@ -15,15 +15,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A thread of the {@link QueryScheduler}. Its OS priority can be lowered, so that replay preempts it, but not raised. */
+/** A thread of the {@link QueryScheduler}. Its OS priority can be lowered, so that replay preempts it, but not raised.
+ * A session's thread is one too, but belongs to the scheduler only during {@link #runBorrowed}.
+ */
 final class QueryThread extends Thread implements IoClass.Provider, BlockReadCounter {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryThread.class);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    // Operators recurse over the plan and its expressions. Untouched stack pages cost nothing.
+    // The parser, the planner and operators recurse over the plan and its expressions. Untouched stack pages cost
+    // nothing.
     private static final long STACK_BYTES = 8 << 20;
 
     /** The pool whose slot this thread holds or waits for. */
-    SlotPool pool;
+    private @Nullable SlotPool pool;
 
     /** False inside a blocking call or a wait, whose code must neither release nor acquire a slot. */
     boolean hasSlot = true;
@@ -46,9 +49,12 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
     @Nullable
     QueryTask currentTask;
 
-    final ThreadBudget budget;
+    private @Nullable ThreadBudget budget;
 
-    private final QueryScheduler scheduler;
+    /** What a session's thread runs; null for the scheduler's own threads. */
+    private final @Nullable Runnable sessionBody;
+
+    private @Nullable QueryScheduler scheduler;
 
     private volatile @Nullable SlotRequest grant;
 
@@ -58,7 +64,49 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         budget = new TaskBudget(scheduler.memory);
         pool = scheduler.foreground;
         grant = firstRequest;
+        sessionBody = null;
         setDaemon(true);
+    }
+
+    QueryThread(String name, Runnable sessionBody) {
+        super(null, null, name, STACK_BYTES, false);
+        this.sessionBody = sessionBody;
+        setDaemon(true);
+    }
+
+    SlotPool getPool() {
+        return Objects.requireNonNull(pool);
+    }
+
+    ThreadBudget getBudget() {
+        return Objects.requireNonNull(budget);
+    }
+
+    boolean belongsToSession() {
+        return sessionBody != null;
+    }
+
+    /** Runs a task's body on this session's thread. It needs a slot only while the pool is throttled. */
+    void runBorrowed(QueryScheduler owner, QueryTask task, Runnable body) {
+        if (scheduler != owner) {
+            scheduler = owner;
+            pool = owner.foreground;
+            budget = new TaskBudget(owner.memory);
+        }
+        ThreadBudget sessionBudget = ThreadBudget.findCurrent();
+        ThreadBudget.setCurrent(budget);
+        hasSlot = owner.foreground.getSlotCount() < owner.getSlotCount();
+        if (hasSlot) {
+            owner.foreground.acquireSlot(task, this);
+        }
+        try {
+            runBody(task, body);
+        } finally {
+            if (hasSlot) {
+                owner.foreground.releaseSlot();
+            }
+            ThreadBudget.setCurrent(sessionBudget);
+        }
     }
 
     static QueryThread getCurrent() {
@@ -69,32 +117,49 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
     public void run() {
 
         TimeSlice.INTERACTIVE.applyToCurrentThread();
+        if (sessionBody != null) {
+            sessionBody.run();
+            return;
+        }
         ThreadBudget.setCurrent(budget);
         boolean hasRun = runRequest(takeGrant());
         while (hasRun) {
-            hasRun = runRequest(pool.waitForNextRequest(this));
+            hasRun = runRequest(getPool().waitForNextRequest(this));
         }
     }
 
     @Override
     public IoClass getIoClass() {
+        if (currentTask == null && belongsToSession()) {
+            return IoClass.REPLAY;
+        }
         return currentTask != null && currentTask.hasFreshnessLimit() ? IoClass.FRESH_QUERY : IoClass.SCAN;
     }
 
     @Override
     public void runBlocking(Runnable action) {
-        Objects.requireNonNull(currentTask).callBlocking(() -> {
+        QueryTask task = currentTask;
+        if (task == null) {
+            action.run();
+            return;
+        }
+        if (belongsToSession()) {
+            // A session must be able to leave a query whose disk has stalled.
+            task.abandonCallerThread();
+            task.throwIfCancelled();
+        }
+        task.callBlocking(() -> {
             action.run();
             return true;
         });
     }
 
     boolean isInBackground() {
-        return pool == scheduler.background;
+        return pool == Objects.requireNonNull(scheduler).background;
     }
 
     void moveToBackground() {
-        pool = scheduler.background;
+        pool = Objects.requireNonNull(scheduler).background;
         TimeSlice.DEFAULT.applyToCurrentThread();
         ThreadPriority.lowerCurrentThread();
     }
@@ -113,7 +178,7 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         accountedNanos = nowNanos;
         long previousNanos = accountedCpuNanos;
         accountedCpuNanos = THREADS.getCurrentThreadCpuTime();
-        pool.throttle.recordUsage(accountedCpuNanos - previousNanos);
+        getPool().throttle.recordUsage(accountedCpuNanos - previousNanos);
         return Math.min(elapsedNanos, accountedCpuNanos - previousNanos);
     }
 
@@ -139,19 +204,23 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         if (request.pool != pool) {
             moveToBackground();
         }
+        runBody(request.task, Objects.requireNonNull(request.body));
+        return true;
+    }
+
+    private void runBody(QueryTask task, Runnable body) {
         startTimeSlice();
-        currentTask = request.task;
-        request.task.threadCount.incrementAndGet();
+        currentTask = task;
+        task.threadCount.incrementAndGet();
         try {
-            Objects.requireNonNull(request.body).run();
+            body.run();
         } catch (RuntimeException | Error e) {
             LOGGER.error("query thread {} has an unhandled failure", getName(), e);
         } finally {
-            budget.restoreUsage(ThreadBudget.Usage.NONE);
-            request.task.threadCount.decrementAndGet();
+            getBudget().restoreUsage(ThreadBudget.Usage.NONE);
+            task.threadCount.decrementAndGet();
         }
         currentTask = null;
-        return true;
     }
 
     private final class TaskBudget extends PooledThreadBudget {

@@ -1,6 +1,6 @@
 package io.livemirror.pgwire.server;
 
-import io.livemirror.core.libc.TimeSlice;
+import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.session.SqlService;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -11,7 +11,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -26,21 +25,13 @@ public final class PgwireServer implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 4096;
     /** Sockets beyond the session limit, so that cancel requests and refusals are still served at the limit. */
     private static final int SPARE_SOCKET_COUNT = 500;
-    /** The parser and planner recurse. Only the pages that a statement touches take memory. */
-    private static final long STACK_BYTES = 8 << 20;
 
     private final SqlService service;
     private final PgwireOptions options;
     private final ServerSocket listener = new ServerSocket();
     private final Semaphore sessionPermits;
     private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
-    private final ThreadFactory connectionThreads = Thread.ofPlatform()
-            .name("sql-connection-", 1)
-            .daemon()
-            .stackSize(STACK_BYTES)
-            // The default handler stops the node, but a session changes nothing that replay depends on.
-            .uncaughtExceptionHandler((_, error) -> LOGGER.error("A SQL connection failed", error))
-            .factory();
+    private long connectionCount;
     private final ScheduledExecutorService monitor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("sql-monitor").daemon().factory());
     private final Future<?> monitorTask;
@@ -97,15 +88,15 @@ public final class PgwireServer implements AutoCloseable {
         }
         ClientConnection connection = new ClientConnection(socket, service, options, sessionPermits);
         connections.add(connection);
-        connectionThreads
-                .newThread(() -> {
-                    try {
-                        TimeSlice.INTERACTIVE.applyToCurrentThread();
-                        connection.serveClient();
-                    } finally {
-                        connections.remove(connection);
-                    }
-                })
-                .start();
+        Thread thread = QueryTask.createSessionThread("sql-connection-" + ++connectionCount, () -> {
+            try {
+                connection.serveClient();
+            } finally {
+                connections.remove(connection);
+            }
+        });
+        // The default handler stops the node, but a session changes nothing that replay depends on.
+        thread.setUncaughtExceptionHandler((_, error) -> LOGGER.error("A SQL connection failed", error));
+        thread.start();
     }
 }

@@ -34,6 +34,7 @@ import io.livemirror.sql.logical.LogicalOperator.Window;
 import io.livemirror.sql.logical.LogicalOperator.With;
 import io.livemirror.sql.logical.OperatorRewriter;
 import io.livemirror.sql.optimizer.CardinalityEstimator;
+import io.livemirror.storage.ColumnCondition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -318,7 +319,7 @@ public final class Distributor {
                 && isBroadcastCheaper(leftInput, rightInput);
         long probeRowCount = (long) estimator.estimateRowCount(leftInput);
         JoinExchanges exchanges = new JoinExchanges(join, left, right);
-        boolean avoidsTransfer = !prefersBroadcast
+        boolean avoidsTransfer = (!prefersBroadcast && !isLookupJoin(join, leftInput, rightInput))
                 || (exchanges.isOnShardKey() && estimator.estimateRowCount(rightInput) > MAX_SMALL_ROW_COUNT);
         if (exchanges.isPossible()
                 && (isLarge(rightInput)
@@ -345,6 +346,20 @@ public final class Distributor {
                             || pair.stream().noneMatch(right::isSourceColumn);
                 })
                 .toList();
+    }
+
+    /** Returns whether the few keys of {@code build}, which a join on the gateway passes to the scan of {@code probe}, leave it few rows. */
+    private boolean isLookupJoin(Join join, LogicalNode probe, LogicalNode build) {
+        return estimator.estimateRowCount(build) * MAX_ESTIMATE_ERROR <= ColumnCondition.MAX_VALUE_COUNT
+                && join.type() != JoinType.FULL
+                && join.conjuncts().stream()
+                        .anyMatch(conjunct ->
+                                !JoinConditions.getEqualColumns(conjunct).isEmpty())
+                && probe.listOperators().stream()
+                        .allMatch(operator ->
+                                operator instanceof Scan || operator instanceof Filter || operator instanceof Compute)
+                && estimator.estimateRowCount(LogicalNode.of(join.withType(JoinType.INNER), probe, build))
+                        <= MAX_SMALL_ROW_COUNT;
     }
 
     private boolean isBroadcastCheaper(LogicalNode probe, LogicalNode build) {

@@ -7,6 +7,7 @@ import io.livemirror.workload.driver.LoadRun;
 import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.driver.PreloadMeter;
 import io.livemirror.workload.driver.ProgressMeter;
+import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.history.History;
 import io.livemirror.workload.history.HistoryChecker;
 import io.livemirror.workload.history.Observation;
@@ -16,7 +17,9 @@ import io.livemirror.workload.model.Workload;
 import io.livemirror.workload.model.WorkloadKind;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -87,6 +90,15 @@ public final class Benchmark {
                         : rowCountPerNode / 1e6 * (1 << 30) / settings.memoryLimitBytes());
     }
 
+    private void createIndexes() throws SQLException {
+        long startNanos = System.nanoTime();
+        try (Connection connection = endpoints.openConnection(0, Duration.ofHours(1))) {
+            ResultReader.executeStatements(
+                    connection, List.of("CREATE INDEX ON parcel (tracking_code); CREATE INDEX ON parcel (order_id)"));
+        }
+        report.putFigure("index_build_seconds", (System.nanoTime() - startNanos) / 1e9);
+    }
+
     private History recordHistory() throws IOException, SQLException, InterruptedException {
         try (LoadRun run = new LoadRun(
                         endpoints,
@@ -98,6 +110,9 @@ public final class Benchmark {
                 ResourceMonitor monitor = new ResourceMonitor(endpoints, cluster)) {
             PreloadMeter preload = run.loadRows();
             report.putFigure("preload_seconds", preload.getSeconds());
+            if (settings.createsIndexes()) {
+                createIndexes();
+            }
             report.putFigure("preload_rate_by_tenth", preload.listRatesByTenth());
             if (settings.scenario().hasEvent()) {
                 run.getChanges().setPeakRateFactor(ChangeMix.OVERLOAD_FACTOR);

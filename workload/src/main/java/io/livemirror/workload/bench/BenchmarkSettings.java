@@ -29,4 +29,5 @@ public record BenchmarkSettings(
         @Nullable InjectedDefect defect,
         List<Integer> sourceIndexes,
         long startMicros,
-        @Nullable Path historyFile) {}
+        @Nullable Path historyFile,
+        boolean createsIndexes) {}

@@ -12,6 +12,7 @@ import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.driver.QueryMix;
 import io.livemirror.workload.generator.InjectedDefect;
+import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Workload;
 import io.livemirror.workload.model.WorkloadKind;
 import io.livemirror.workload.peer.DuckDbPeer;
@@ -71,6 +72,11 @@ public final class BenchCommand extends MeasurementCommand {
 
     @Option(names = "--no-cache", description = "Turns aggregate_cache off for dashboards and analysts.")
     boolean omitsCache;
+
+    @Option(
+            names = "--indexes",
+            description = "Indexes parcel by tracking_code and by order_id, in the default workload.")
+    boolean createsIndexes;
 
     @Option(
             names = "--inject",
@@ -185,6 +191,9 @@ public final class BenchCommand extends MeasurementCommand {
         QueryMix queryMix = omitsQueries || scenario == Scenario.SCAN_COMPARISON
                 ? QueryMix.PROBES_ONLY
                 : QueryMix.DEFAULT.withAggregateCache(!omitsCache).withAnalystRate(getAnalystRate());
+        WorkloadOptions.checkOption(
+                !createsIndexes || workload.kind().getTables().contains(Table.PARCEL),
+                "--indexes needs a workload with the table parcel");
         boolean hasMemoryLimit = isLocal || clusterOptions.memory != null;
         long memoryLimitBytes = hasMemoryLimit
                 ? NodeConfig.parseMemory(clusterOptions.getMemory(getMaxDefaultGibibytes()))
@@ -203,6 +212,7 @@ public final class BenchCommand extends MeasurementCommand {
                 defect,
                 workloadOptions.listSourceIndexes(),
                 workloadOptions.getStartMicros(),
-                historyFile);
+                historyFile,
+                createsIndexes);
     }
 }
