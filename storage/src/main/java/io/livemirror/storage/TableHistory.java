@@ -35,6 +35,16 @@ public interface TableHistory {
     /** Returns about the size of {@link #listSpans}, in constant time. */
     int countRowGroups(long firstRowId, long endRowId);
 
+    /** Returns about the number of stored rows, visible or not, in constant time. */
+    default long estimateStoredRowCount() {
+        return getEndRowId() - getFloorRowId();
+    }
+
+    /** Returns whether the table is large, or its queried columns are not in memory. */
+    default boolean isScanExpensive() {
+        return true;
+    }
+
     boolean isVisible(long rowId);
 
     /**
@@ -50,12 +60,6 @@ public interface TableHistory {
     boolean tryVisitRows(long[] ascendingRowIds, RowVisitor visitor);
 
     /**
-     * Returns the unordered indexes of the rows of one of {@link #listSpans} that were deleted after {@code afterTimestamp} and
-     * up to the snapshot. It omits those that the row group no longer records, which {@link #tryVisitDeletions} may still have.
-     */
-    int[] listRecentlyDeletedRows(Span span, long afterTimestamp);
-
-    /**
      * Asks that the deletions after {@code timestamp}, and their rows, be kept for a few seconds if memory allows. It
      * replaces the previous request of {@code owner}.
      */
@@ -63,12 +67,4 @@ public interface TableHistory {
 
     /** States that a cached aggregate reads {@code columnIds} of the deleted rows. If memory cannot keep them, files get row copies. */
     default void requestRowCopies(List<Integer> columnIds) {}
-
-    /** Returns whether {@link #tryVisitRows} needs fewer disk reads than the readers of row groups do. */
-    default boolean hasRowCopies() {
-        return false;
-    }
-
-    /** Reads {@code ascendingRowIds} from row copies in parallel, so that {@link #tryVisitRows} need not wait for each. */
-    default void prefetchRows(long[] ascendingRowIds) {}
 }

@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -249,17 +248,6 @@ class ModelBasedTest {
                             .toArray())
                     .isEqualTo(diedRowIds);
             assertThat(after.tryVisitRows(diedRowIds, (_, _) -> true)).isTrue();
-            long[] recentRowIds =
-                    after
-                            .listSpans(after.getFloorRowId(), Math.max(after.getFloorRowId(), before.getEndRowId()))
-                            .stream()
-                            .flatMapToLong(
-                                    span -> Arrays.stream(after.listRecentlyDeletedRows(span, earlier.getTimestamp()))
-                                            .mapToLong(span.rowIds()))
-                            .toArray();
-            assertThat(Arrays.stream(recentRowIds))
-                    .doesNotHaveDuplicates()
-                    .allMatch(rowId -> Arrays.binarySearch(diedRowIds, rowId) >= 0);
         }
     }
 

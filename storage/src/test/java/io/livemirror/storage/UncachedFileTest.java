@@ -106,7 +106,6 @@ class UncachedFileTest {
         VectorBuffer amounts = new VectorBuffer(DataType.ofNumeric(9, 1));
         try (SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.getWatermark())) {
             TableHistory history = pin.findHistory(TABLE_ID);
-            history.prefetchRows(Arrays.copyOf(DELETED_KEYS, DELETED_KEYS.length / 2));
             assertThat(history.tryVisitRows(DELETED_KEYS, (reader, rowIndexes) -> {
                         reader.findColumn(AMOUNT_COLUMN_ID).gather(rowIndexes, 0, rowIndexes.length, amounts);
                         return true;

@@ -301,7 +301,7 @@ final class FragmentCodec {
         return decodeValue(content, new TypeReference<List<Map<String, Long>>>() {});
     }
 
-    private static <T> T decodeValue(byte[] content, TypeReference<T> type) {
+    static <T> T decodeValue(byte[] content, TypeReference<T> type) {
         try {
             return MAPPER.readValue(content, type);
         } catch (IOException e) {

@@ -135,6 +135,10 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         node.pins().setNamedSnapshots(pins);
     }
 
+    QueryNode getNode() {
+        return node;
+    }
+
     private AdmissionQueue chooseAdmission(QueryRequest request) {
         if (!request.snapshotOptions().hasStalenessLimit()) {
             return defaultAdmission;

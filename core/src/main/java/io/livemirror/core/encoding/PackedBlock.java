@@ -25,10 +25,14 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
 
     /** Returns the base that maps the minimum to the lowest signed value of {@code width} bytes. */
     public static long computeBase(ColumnStatistics statistics, int width) {
-        if (width == Long.BYTES || statistics.maximum() < statistics.minimum()) {
+        return computeBase(statistics.minimum(), statistics.maximum(), width);
+    }
+
+    public static long computeBase(long minimum, long maximum, int width) {
+        if (width == Long.BYTES || maximum < minimum) {
             return 0;
         }
-        return width == 0 ? statistics.minimum() : statistics.minimum() + (1L << (width * Byte.SIZE - 1));
+        return width == 0 ? minimum : minimum + (1L << (width * Byte.SIZE - 1));
     }
 
     static int padRowCount(int rowCount) {

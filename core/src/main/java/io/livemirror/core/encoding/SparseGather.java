@@ -1,7 +1,5 @@
 package io.livemirror.core.encoding;
 
-import static io.livemirror.core.encoding.EncodedColumn.BLOCK_MASK;
-
 import io.livemirror.core.encoding.BlockHeader.Encoding;
 import io.livemirror.core.memory.NativeMemory;
 import java.util.function.Supplier;
@@ -36,28 +34,22 @@ public final class SparseGather {
         return header.encoding() != Encoding.BYTES && header.encoding() != Encoding.COMPRESSED;
     }
 
-    /** Adds {@code rowIndexes[from..to)} of the block at {@code address}, unless it is encoded unlike the first. */
-    public boolean tryAddRows(BlockHeader header, long address, int[] rowIndexes, int from, int to) {
-        if (header.encoding() != firstHeader.encoding() || header.prefixLength() != firstHeader.prefixLength()) {
-            return false;
-        }
-        int width = header.width();
-        long base = PackedBlock.computeBase(header.statistics(), width);
-        long valuesAddress = address + NullBitmaps.computeByteSize(header.rowCount(), header.statistics());
-        int shift = count - from;
-        for (int index = from; index < to; index++) {
-            long valueAddress = width == 0 ? address : valuesAddress + (long) (rowIndexes[index] & BLOCK_MASK) * width;
-            locations[index + shift] = valueAddress << ADDRESS_SHIFT | ((long) width * Byte.SIZE);
-            values[index + shift] = base;
-        }
-        if (header.statistics().hasNulls()) {
+    /** Returns whether a block is encoded like the first, so that its values may be added. */
+    public boolean hasEncoding(Encoding encoding, int prefixLength) {
+        return encoding == firstHeader.encoding() && prefixLength == firstHeader.prefixLength();
+    }
+
+    /** Adds a row of the block at {@code address}, whose null bitmap has {@code nullFlagCount} bits. */
+    public void addValue(long address, int nullFlagCount, int width, long base, int blockRowIndex) {
+        int bitmapBytes = (nullFlagCount + Long.SIZE - 1) / Long.SIZE * Long.BYTES;
+        long valueAddress = width == 0 ? address : address + bitmapBytes + (long) blockRowIndex * width;
+        locations[count] = valueAddress << ADDRESS_SHIFT | ((long) width * Byte.SIZE);
+        values[count] = base;
+        if (nullFlagCount > 0) {
             nullLocations = nullLocations.length == 0 ? new long[values.length] : nullLocations;
-            for (int index = from; index < to; index++) {
-                nullLocations[index + shift] = address * Byte.SIZE + (rowIndexes[index] & BLOCK_MASK);
-            }
+            nullLocations[count] = address * Byte.SIZE + blockRowIndex;
         }
-        count += to - from;
-        return true;
+        count++;
     }
 
     /** Reads the blocks, which are not needed afterwards. */

@@ -27,6 +27,7 @@ import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.ColumnVector;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,34 +172,37 @@ public final class FileColumnReader implements EncodedColumn {
             return false;
         }
         SparseGather values = new SparseGather(readHeader(firstIndex), to - from);
-        long[] slots = new long[blockCount];
-        int runCount = 0;
-        for (int start = from; start < to; runCount++) {
-            int blockIndex = rowIndexes[start] >>> BLOCK_SHIFT;
-            int end = EncodedColumn.findRunEnd(rowIndexes, start, to);
-            long slot = getBuffers().readSlot(blockIndex);
-            long address = BufferTable.getAddress(slot);
-            if (Integer.compareUnsigned(blockIndex - firstIndex, blockCount) >= 0
-                    || slots[blockIndex - firstIndex] != 0
-                    || !pool.isPermanent(address)
-                    || !values.tryAddRows(readHeader(blockIndex), address, rowIndexes, start, end)) {
+        BufferTable table = getBuffers();
+        long directoryAddress = getDirectory().address();
+        long[] slots = new long[to - from];
+        // This loop only fills the cache. It has no branch, so its misses overlap.
+        for (int index = from; index < to; index++) {
+            int blockIndex = Objects.checkIndex(rowIndexes[index], column.rowCount) >>> BLOCK_SHIFT;
+            slots[index - from] = table.touchSlot(blockIndex) + FileFormat.touchEntry(directoryAddress, blockIndex);
+        }
+        for (int index = from; index < to; index++) {
+            int blockIndex = rowIndexes[index] >>> BLOCK_SHIFT;
+            slots[index - from] = table.readSlot(blockIndex);
+            long address = BufferTable.getAddress(slots[index - from]);
+            if (!pool.isPermanent(address)
+                    || !FileFormat.tryAddPackedValue(
+                            directoryAddress, column.rowCount, rowIndexes[index], address, values)) {
                 return false;
             }
-            slots[blockIndex - firstIndex] = slot;
-            start = end;
         }
         values.loadValues();
-        for (int index = 0; index < blockCount; index++) {
-            if (slots[index] != 0 && !getBuffers().isUnchanged(firstIndex + index, slots[index])) {
+        int previousBlockIndex = -1;
+        for (int index = from; index < to; index++) {
+            int blockIndex = rowIndexes[index] >>> BLOCK_SHIFT;
+            if (!table.isUnchanged(blockIndex, slots[index - from])) {
                 return false;
             }
-        }
-        for (int index = 0; index < blockCount; index++) {
-            if (slots[index] != 0) {
-                recordAccess(firstIndex + index);
+            if (blockIndex != previousBlockIndex) {
+                recordAccess(blockIndex);
+                readBlockCount++;
+                previousBlockIndex = blockIndex;
             }
         }
-        readBlockCount += runCount;
         values.appendValues(column.dictionarySupplier, target);
         return true;
     }

@@ -3,7 +3,11 @@ package io.livemirror.core.file;
 import io.livemirror.core.encoding.BlockHeader;
 import io.livemirror.core.encoding.BlockHeader.Encoding;
 import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.PackedBlock;
+import io.livemirror.core.encoding.SparseGather;
 import io.livemirror.core.memory.Layouts;
+import io.livemirror.core.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
@@ -89,6 +93,32 @@ final class FileFormat {
                 flags >>> 8 & 0xFF,
                 flags >>> 16 & 0xFF,
                 readBlockStatistics(directory, blockIndex));
+    }
+
+    /** Returns a meaningless value that depends on both ends of a block's entry in a pinned directory. */
+    static long touchEntry(long directoryAddress, int blockIndex) {
+        long entry = directoryAddress + (long) blockIndex * DIRECTORY_ENTRY_SIZE;
+        return NativeMemory.getLong(entry) + NativeMemory.getInt(entry + ENTRY_FLAGS_OFFSET);
+    }
+
+    /** Adds a row of the block at {@code blockAddress} to {@code values}, unless it is encoded unlike theirs. It allocates nothing. */
+    static boolean tryAddPackedValue(
+            long directoryAddress, int columnRowCount, int rowIndex, long blockAddress, SparseGather values) {
+        long entry = directoryAddress + (long) (rowIndex >>> EncodedColumn.BLOCK_SHIFT) * DIRECTORY_ENTRY_SIZE;
+        int flags = NativeMemory.getInt(entry + ENTRY_FLAGS_OFFSET);
+        if (!values.hasEncoding(ENCODINGS[flags & 0xFF], flags >>> 16 & 0xFF)) {
+            return false;
+        }
+        int width = flags >>> 8 & 0xFF;
+        int blockRowCount =
+                Math.min(EncodedColumn.BLOCK_ROW_COUNT, columnRowCount - (rowIndex & ~EncodedColumn.BLOCK_MASK));
+        values.addValue(
+                blockAddress,
+                (flags >>> 24 & 1) * blockRowCount,
+                width,
+                PackedBlock.computeBase(NativeMemory.getLong(entry), NativeMemory.getLong(entry + Long.BYTES), width),
+                rowIndex & EncodedColumn.BLOCK_MASK);
+        return true;
     }
 
     static Extent readBlockExtent(MemorySegment directory, int blockIndex) {

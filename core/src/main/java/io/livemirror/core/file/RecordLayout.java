@@ -24,17 +24,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Some columns of a data file as fixed-size records, one per row, so that one read has all of a row's values. A page has whole
- * records and then a checksum. Only the process that has written the pages reads them, so the format has no version. Immutable.
+ * records and then a checksum. The checksums depend on the format version and on the content of the columns. Immutable.
  */
 public final class RecordLayout {
     public static final int PAGE_BYTES = NativeMemory.IO_PAGE_BYTES;
 
     private static final int CHECKSUM_OFFSET = PAGE_BYTES - Integer.BYTES;
+    private static final int FORMAT_VERSION = 1;
     private static final int MAX_RECORD_BYTES = 128;
 
     private final List<Field> fields;
@@ -44,7 +45,7 @@ public final class RecordLayout {
     private final int pageRecordCount;
 
     /** Makes the pages of any other file fail their checksums. */
-    private final int checksumSeed = ThreadLocalRandom.current().nextInt();
+    private final int checksumSeed;
 
     /** A column's packed value, dictionary code or digits, as the difference from {@code base}. With nulls, 0 is a null. */
     private record Field(FileColumn column, BlockHeader header, int offset, int width, long base, boolean hasNulls) {
@@ -59,6 +60,12 @@ public final class RecordLayout {
         this.rowCount = rowCount;
         recordBytes = fields.getLast().offset + fields.getLast().width;
         pageRecordCount = CHECKSUM_OFFSET / recordBytes;
+        // A column's directory has the checksums of its blocks.
+        checksumSeed = Objects.hash(
+                FORMAT_VERSION,
+                fields.stream()
+                        .map(field -> field.column.directoryExtent.checksum())
+                        .toList());
     }
 
     /** Returns the layout of those of {@code columnIds} whose values have a fixed size in {@code file}, or null if none has. */

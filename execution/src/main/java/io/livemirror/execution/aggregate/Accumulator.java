@@ -1,6 +1,7 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.vector.ColumnVector;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one aggregate call for groups that are numbered from 0. One thread at a time uses it. */
@@ -23,6 +24,17 @@ public interface Accumulator {
     default boolean removeRows(int[] groupIds, ColumnVector[] arguments, int rowCount) {
         return false;
     }
+
+    /**
+     * Returns the columns that a copy needs besides those of {@link #writeStates}, so that it can remove rows too. Returns null if no
+     * copy can.
+     */
+    default ColumnVector @Nullable [] writeRemovalStates(int firstGroupId, int count) {
+        return null;
+    }
+
+    /** Follows {@link #mergeStates}, and takes the columns of {@link #writeRemovalStates} from {@code states}. */
+    default void mergeRemovalStates(int[] groupIds, Iterator<ColumnVector> states, int rowCount) {}
 
     /** Returns the state columns of {@code count} groups, in new arrays. Only a call with state types supports it. */
     default ColumnVector[] writeStates(int firstGroupId, int count) {

@@ -1,9 +1,11 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.aggregate.ScanAggregate.Shape;
 import io.livemirror.execution.scan.ColumnRange;
+import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.TableHistory;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,9 +15,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -39,14 +44,14 @@ final class AggregateCache {
     private static final long STANDBY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_400);
 
     /** A large source starts as several partials, so that its first scan is parallel. */
-    private static final int MAX_INITIAL_PARTIAL_COUNT = 16;
+    static final int MAX_INITIAL_PARTIAL_COUNT = 64;
 
     private static final int MIN_INITIAL_PARTIAL_ROW_COUNT = 1 << 22;
 
-    /** The rows of a first partial divided by this, 128, is the number of row groups above which queries share deleted rows. */
-    private static final int SHARING_THRESHOLD_DIVISOR = 1 << 15;
+    /** A source with the rows of this many first partials is large. */
+    private static final int LARGE_INPUT_PARTIAL_COUNT = 4;
 
-    /** This fraction of the memory is for the deleted rows that all queries share. */
+    /** The deleted rows that all queries share have this fraction of the memory, and what the partials leave of the rest. */
     private static final int DELETED_ROW_SHARE_DIVISOR = 3;
 
     /** A query with more groups in one source uses a {@link SharedPartial}. */
@@ -61,6 +66,9 @@ final class AggregateCache {
     /** The first scans of standby sources wait this long after one that a client waits for. */
     private static final long STANDBY_SCAN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** The classes of SQLSTATE that no value of a row causes. */
+    private static final Set<String> EXTERNAL_ERROR_CLASSES = Set.of("08", "40", "55", "57", "58");
+
     private final int minPartialRowCount;
     private final DeletedRowCache deletedRows;
     private final long limitBytes;
@@ -69,6 +77,7 @@ final class AggregateCache {
     private volatile long nextStandbyScanNanos;
     private final Map<Shape, List<Query>> queriesByShape = new HashMap<>();
     private final SequencedSet<Query> queriesByLastUse = new LinkedHashSet<>();
+    private final Map<Integer, String> largeSourceNames = new ConcurrentHashMap<>();
     private long totalShapeBytes;
 
     AggregateCache(long totalLimitBytes, Clock clock) {
@@ -77,7 +86,7 @@ final class AggregateCache {
 
     AggregateCache(long totalLimitBytes, Clock clock, int minPartialRowCount) {
         this.minPartialRowCount = minPartialRowCount;
-        deletedRows = new DeletedRowCache(totalLimitBytes / DELETED_ROW_SHARE_DIVISOR, clock);
+        deletedRows = new DeletedRowCache(() -> totalLimitBytes - retainedBytes.get(), clock);
         limitBytes = totalLimitBytes - totalLimitBytes / DELETED_ROW_SHARE_DIVISOR;
         this.clock = clock;
         nextStandbyScanNanos = clock.getMonotonicNanos();
@@ -89,30 +98,109 @@ final class AggregateCache {
 
     /** Returns the cached state of {@code aggregate}, or null if this is its first run or it is too large to cache. */
     synchronized @Nullable Query findQuery(ScanAggregate aggregate) {
-        long nowNanos = clock.getMonotonicNanos();
-        evictQueries(nowNanos);
+        evictQueries(clock.getMonotonicNanos());
         deletedRows.evictIdleTables();
+        Query known = findNearestQuery(aggregate);
+        recordRun(known, aggregate);
+        return known != null && known.isUsable() ? known : null;
+    }
+
+    /** Records a run of the template of {@code aggregate}. Returns null if it has no parameters. */
+    @Nullable
+    QueryTemplate findTemplate(ScanAggregate aggregate, QueryParameters parameters) {
+        ScanAggregate template = parameters.conjunctsByColumn().isEmpty()
+                ? null
+                : aggregate.tryCreateFamily(parameters, parameters.listColumns(), true);
+        if (template == null) {
+            return null;
+        }
+        synchronized (this) {
+            Query query = recordRun(findNearestQuery(template), template);
+            return query == null ? null : query.template;
+        }
+    }
+
+    /** Returns the state of a query, or of its family with {@code parameterColumns}, whose last run was {@code idleNanos} ago. */
+    synchronized @Nullable Query restoreQuery(ScanAggregate aggregate, List<Integer> parameterColumns, long idleNanos) {
+        if (parameterColumns.isEmpty()) {
+            return restoreQuery(aggregate, idleNanos);
+        }
+        QueryParameters parameters = QueryParameters.analyzeQuery(aggregate.node());
+        Query template = restoreQuery(aggregate.tryCreateFamily(parameters, parameters.listColumns(), true), idleNanos);
+        Query family = restoreQuery(aggregate.tryCreateFamily(parameters, parameterColumns, false), idleNanos);
+        if (template != null && family != null) {
+            template.template.restoreColumns(parameters, parameterColumns);
+            family.restoredTemplate = template;
+        }
+        return family;
+    }
+
+    private @Nullable Query restoreQuery(@Nullable ScanAggregate aggregate, long idleNanos) {
+        Query known = aggregate == null ? null : findNearestQuery(aggregate);
+        if (aggregate == null || (known != null && known.getIdleNanos() <= idleNanos)) {
+            return known;
+        }
+        Query query = recordRun(known, aggregate);
+        if (query != null) {
+            query.lastRun = new Run(0, 0);
+            query.lastUseNanos = clock.getMonotonicNanos() - idleNanos;
+            query.recordMissedRun();
+        }
+        return query;
+    }
+
+    synchronized List<Query> listQueries() {
+        return List.copyOf(queriesByLastUse);
+    }
+
+    /** Returns the modifiable names, by id, of the sources in which a cached query has read a large table. */
+    Map<Integer, String> getLargeSourceNames() {
+        return largeSourceNames;
+    }
+
+    /** Returns whether a scan of {@code sources} takes too long to be repeated after each interruption of the runs. */
+    boolean isLargeInput(ScanAggregate aggregate, List<PinnedSource> sources) {
+        long minRowCount = (long) LARGE_INPUT_PARTIAL_COUNT * minPartialRowCount * sources.size();
+        long rowCount = 0;
+        for (PinnedSource source : sources) {
+            TableHistory history =
+                    source.pin().findHistory(aggregate.shape().scan().table().id());
+            rowCount += history == null ? 0 : history.estimateStoredRowCount();
+        }
+        return rowCount >= minRowCount;
+    }
+
+    private @Nullable Query findNearestQuery(ScanAggregate aggregate) {
         List<Query> candidates = queriesByShape.getOrDefault(aggregate.shape(), List.of());
         Query query = null;
         double smallestShift = MAX_BOUND_SHIFT_MICROS;
         for (Query candidate : candidates) {
             double shift = measureShift(
-                    candidate.timeRange, aggregate.timeRange(), TimeUnit.NANOSECONDS.toMicros(candidate.keptNanos));
+                    candidate.lastAggregate.timeRange(),
+                    aggregate.timeRange(),
+                    TimeUnit.NANOSECONDS.toMicros(candidate.keptNanos));
             if (shift <= smallestShift) {
                 query = candidate;
                 smallestShift = shift;
             }
         }
+        return query;
+    }
+
+    /** Returns {@code known}, or else a new query, or null if its constants are too large. */
+    private @Nullable Query recordRun(@Nullable Query known, ScanAggregate aggregate) {
+        long nowNanos = clock.getMonotonicNanos();
+        Query query = known;
         boolean isRepeated = query != null;
         if (query == null) {
-            query = new Query(aggregate.shape());
+            query = new Query(aggregate);
             if (query.shapeBytes > MAX_SHAPE_BYTES / 2) {
                 return null;
             }
             totalShapeBytes += query.shapeBytes;
             queriesByShape.computeIfAbsent(query.shape, _ -> new ArrayList<>()).add(query);
         }
-        query.timeRange = aggregate.timeRange();
+        query.lastAggregate = new ScanAggregate(query.shape, aggregate.timeRange(), aggregate.node());
         if (!isRepeated || nowNanos - query.lastUseNanos >= MIN_INTERVAL_NANOS) {
             query.lastRun =
                     new Run(isRepeated ? nowNanos - query.lastUseNanos : 0, query.changedRowCount.sumThenReset());
@@ -120,7 +208,7 @@ final class AggregateCache {
             query.keptNanos = 0;
         }
         queriesByLastUse.addLast(query);
-        return isRepeated && query.isUsable() ? query : null;
+        return query;
     }
 
     /** A bound is constant, or follows {@code now()} and has then moved by about {@code keptMicros}. */
@@ -219,7 +307,14 @@ final class AggregateCache {
         private final Map<Integer, SourcePartials> partialsBySource = new HashMap<>();
         private final LongAdder changedRowCount = new LongAdder();
         private volatile Run lastRun = new Run(0, 0);
-        private @Nullable ColumnRange timeRange;
+        private final RunActivity activity = new RunActivity(clock);
+        private final AtomicReference<@Nullable ContinuousRefresh> continuousRefresh = new AtomicReference<>();
+        private final QueryTemplate template = new QueryTemplate();
+        private volatile ScanAggregate lastAggregate;
+
+        /** The template through which the first run after a restore finds this family. */
+        private volatile @Nullable Query restoredTemplate;
+
         private volatile long lastUseNanos;
 
         /** For how long after the last run refreshes have kept the partials current. */
@@ -233,9 +328,39 @@ final class AggregateCache {
         private @Nullable SharedPartial sharedPartial;
         private long nextSharingNanos = clock.getMonotonicNanos();
 
-        private Query(Shape shape) {
-            this.shape = shape;
+        private Query(ScanAggregate aggregate) {
+            lastAggregate = aggregate;
+            shape = aggregate.shape();
             shapeBytes = shape.estimateRetainedBytes();
+        }
+
+        ScanAggregate getLastAggregate() {
+            return lastAggregate;
+        }
+
+        RunActivity getActivity() {
+            return activity;
+        }
+
+        /** Has the partials of some sources completed in the background, and kept current for {@code durationNanos}. */
+        void refreshContinuously(
+                Map<Integer, String> sourceNamesById, long durationNanos, CacheRefresh.Scheduler scheduler) {
+            ContinuousRefresh previous = continuousRefresh.get();
+            ContinuousRefresh refresh =
+                    previous == null || previous.isObsolete() ? new ContinuousRefresh(this, clock) : previous;
+            refresh.extendTo(sourceNamesById, durationNanos);
+            if (!refresh.equals(previous) && continuousRefresh.compareAndSet(previous, refresh)) {
+                scheduler.scheduleCacheRefresh(refresh);
+            }
+        }
+
+        /** Returns whether the table is large in {@code source}, whose checkpoints then store the partials. */
+        boolean registerIfLarge(PinnedSource source, TableHistory history) {
+            boolean isLarge = history.estimateStoredRowCount() >= (long) LARGE_INPUT_PARTIAL_COUNT * minPartialRowCount;
+            if (isLarge) {
+                largeSourceNames.putIfAbsent(source.id(), source.name());
+            }
+            return isLarge;
         }
 
         Run getLastRun() {
@@ -245,6 +370,36 @@ final class AggregateCache {
         /** Records a refresh that replaces a missed run. */
         void recordMissedRun() {
             keptNanos = clock.getMonotonicNanos() - lastUseNanos;
+            Query templateQuery = restoredTemplate;
+            if (templateQuery != null) {
+                templateQuery.recordMissedRun();
+            }
+        }
+
+        long getIdleNanos() {
+            return clock.getMonotonicNanos() - lastUseNanos;
+        }
+
+        /** Frees the partials of a query that its family now answers. */
+        void releaseState() {
+            ContinuousRefresh refresh = continuousRefresh.getAndSet(null);
+            if (refresh != null) {
+                refresh.endRepetitions();
+            }
+            synchronized (this) {
+                dropSourcePartials();
+            }
+        }
+
+        /** Closes a family if {@code error} can be due to rows that its queries do not select, and returns whether it has. */
+        boolean closeFamilyIfCause(LivemirrorException error) {
+            boolean isCause = lastAggregate.isFamily()
+                    && !EXTERNAL_ERROR_CLASSES.contains(
+                            error.getSqlState().getCode().substring(0, 2));
+            if (isCause) {
+                close();
+            }
+            return isCause;
         }
 
         synchronized long getStandbyNumber() {
@@ -283,10 +438,13 @@ final class AggregateCache {
 
         /** Takes the partial of one source, and returns whether later runs use a shared partial. */
         synchronized boolean reportSourcePartial(Aggregator partial) {
-            if ((partial.getGroupCount() > MAX_UNSHARED_GROUP_COUNT || partial.getRetainedBytes() > MAX_UNSHARED_BYTES)
-                    && sharedPartial == null
-                    && !isClosed
-                    && clock.getMonotonicNanos() - nextSharingNanos >= 0) {
+            boolean isLarge = partial.getGroupCount() > MAX_UNSHARED_GROUP_COUNT
+                    || partial.getRetainedBytes() > MAX_UNSHARED_BYTES;
+            if (isLarge && lastAggregate.isFamily()) {
+                // Each of its queries would read all groups to select a few.
+                close();
+            }
+            if (isLarge && sharedPartial == null && !isClosed && clock.getMonotonicNanos() - nextSharingNanos >= 0) {
                 sharedPartial = new SharedPartial(this, shape);
                 dropSourcePartials();
             }
@@ -313,12 +471,6 @@ final class AggregateCache {
             nextSharingNanos = clock.getMonotonicNanos() + SHARING_RETRY_NANOS;
         }
 
-        /** In few row groups the deleted rows are dense, and reading them there, filters first, is as fast as a copy. */
-        boolean sharesDeletedRows(TableHistory history) {
-            return history.countRowGroups(0, history.getEndRowId()) > minPartialRowCount / SHARING_THRESHOLD_DIVISOR
-                    && deletedRows.hasRoom();
-        }
-
         DeletedRowCache getDeletedRows() {
             return deletedRows;
         }
@@ -340,7 +492,7 @@ final class AggregateCache {
                                     .splitRange(history, minPartialRowCount, MAX_INITIAL_PARTIAL_COUNT));
         }
 
-        private synchronized @Nullable List<CachedPartial> findPartials(int sourceId, TableHistory history) {
+        synchronized @Nullable List<CachedPartial> findPartials(int sourceId, TableHistory history) {
             SourcePartials source = partialsBySource.get(sourceId);
             int maxCount = MAX_INITIAL_PARTIAL_COUNT + 2 * history.countRowGroups(0, history.getEndRowId());
             return source != null
@@ -351,7 +503,7 @@ final class AggregateCache {
                     : null;
         }
 
-        private synchronized List<CachedPartial> resetPartials(
+        synchronized List<CachedPartial> resetPartials(
                 int sourceId, TableHistory history, List<CachedPartial> partials) {
             SourcePartials previous =
                     partialsBySource.put(sourceId, new SourcePartials(history.getId(), new ArrayList<>(partials)));
@@ -361,15 +513,20 @@ final class AggregateCache {
             return partials;
         }
 
-        synchronized void replacePartial(int sourceId, CachedPartial partial, List<CachedPartial> parts) {
+        synchronized void replacePartials(int sourceId, List<CachedPartial> removed, List<CachedPartial> parts) {
             SourcePartials source = partialsBySource.get(sourceId);
-            if (source == null || !source.partials.remove(partial)) {
+            if (source == null || !source.partials.containsAll(removed)) {
                 parts.forEach(this::dropPartial);
                 return;
             }
-            dropPartial(partial);
+            removed.forEach(this::dropPartial);
+            source.partials.removeAll(removed);
             source.partials.addAll(parts);
             source.partials.sort(Comparator.comparingLong(part -> part.firstRowId));
+        }
+
+        synchronized boolean isDropped(CachedPartial partial) {
+            return partial.isDropped;
         }
 
         private void dropPartial(CachedPartial partial) {

@@ -1,6 +1,5 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.io.IoClass;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The entry points of aggregation for the executor. */
 public final class Aggregations {
     /** A scan of this many rows takes about a second of CPU time. */
-    private static final long MIN_LONG_SCAN_ROW_COUNT = 1 << 26;
+    static final long MIN_LONG_SCAN_ROW_COUNT = 1 << 26;
 
     private Aggregations() {}
 
@@ -76,32 +75,20 @@ public final class Aggregations {
             return null;
         }
         ScanAggregate query = ScanAggregate.tryCreate(node, context.getEvaluationContext());
-        AggregateCache.Query cached = query == null ? null : AggregateCache.SHARED.findQuery(query);
-        if (query != null && cached == null && isLongFreshScan(query, sources)) {
-            // It is probably a dashboard, and the cache keeps what it has scanned even if it times out.
-            cached = AggregateCache.SHARED.findQuery(query);
-        }
-        if (query == null || cached == null) {
-            return null;
-        }
-        if (context instanceof CacheRefresh.Scheduler scheduler) {
-            scheduler.scheduleCacheRefresh(new CacheRefresh(query, cached, sources));
-        }
-
-        return tryRunCached(node, query, cached, sources, context);
+        CacheRefresh.Scheduler scheduler = context instanceof CacheRefresh.Scheduler refresher ? refresher : _ -> {};
+        return query == null
+                ? null
+                : new CachedRun(AggregateCache.SHARED, sources, context, scheduler).tryRunQuery(query);
     }
 
-    private static boolean isLongFreshScan(ScanAggregate query, List<PinnedSource> sources) {
-        if (IoClass.getCurrent() != IoClass.FRESH_QUERY) {
-            return false;
-        }
+    static long countRowIds(ScanAggregate query, List<PinnedSource> sources) {
         long idCount = 0;
         for (PinnedSource source : sources) {
             TableHistory history =
                     source.pin().findHistory(query.shape().scan().table().id());
             idCount += history == null ? 0 : history.getEndRowId() - history.getFloorRowId();
         }
-        return idCount >= MIN_LONG_SCAN_ROW_COUNT;
+        return idCount;
     }
 
     static @Nullable MorselSource tryRunCached(

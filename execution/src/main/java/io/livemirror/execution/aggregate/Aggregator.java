@@ -11,6 +11,7 @@ import io.livemirror.execution.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -175,6 +176,34 @@ final class Aggregator {
 
     void mergeStates(Batch states) {
         mergeStates(states, assignGroups(Arrays.copyOf(states.columns(), groupColumns.length), states.rowCount()));
+    }
+
+    /** Outputs the states followed by what removals need, for {@link #importGroups}. Returns false if a call cannot. */
+    boolean tryExportGroups(Consumer<Batch> consumer) {
+        for (int batchIndex = 0; batchIndex < getOutputBatchCount(); batchIndex++) {
+            int firstGroupId = batchIndex * computeOutputRowCount();
+            int count = Math.min(computeOutputRowCount(), getGroupCount() - firstGroupId);
+            List<ColumnVector> columns = new ArrayList<>();
+            for (Accumulator accumulator : accumulators) {
+                ColumnVector[] states = accumulator.writeRemovalStates(firstGroupId, count);
+                if (states == null) {
+                    return false;
+                }
+                Collections.addAll(columns, states);
+            }
+            consumer.accept(readGroups(firstGroupId, count, true).appendColumns(columns.toArray(ColumnVector[]::new)));
+        }
+        return true;
+    }
+
+    void importGroups(Batch states) {
+        int[] groupIds = assignGroups(Arrays.copyOf(states.columns(), groupColumns.length), states.rowCount());
+        mergeStates(states, groupIds);
+        Iterator<ColumnVector> removalStates =
+                List.of(states.columns()).listIterator(layout.getStateTypes().size());
+        for (Accumulator accumulator : accumulators) {
+            accumulator.mergeRemovalStates(groupIds, removalStates, states.rowCount());
+        }
     }
 
     /** Returns the results of states whose keys all differ, without comparing those. The aggregator must have no groups. */

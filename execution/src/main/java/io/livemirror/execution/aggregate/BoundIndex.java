@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  * successor, so that no run reads the whole column. For one thread at a time.
  */
 final class BoundIndex {
-    private static final long MIN_LOOKAHEAD_MICROS = TimeUnit.MINUTES.toMicros(2);
+    private static final long MIN_LOOKAHEAD_MICROS = TimeUnit.MINUTES.toMicros(3);
     private static final long MAX_LOOKAHEAD_MICROS = TimeUnit.MINUTES.toMicros(32);
 
     /** The clocks of gateways differ, so a bound can move back a little. */
     private static final long MARGIN_MICROS = TimeUnit.SECONDS.toMicros(5);
 
-    /** The successor takes over this long before the bound would leave the index. */
-    private static final long OVERLAP_MICROS = TimeUnit.SECONDS.toMicros(15);
+    /** The successor takes over this long before the bound would leave the index, so that a saved one outlasts a restart. */
+    private static final long OVERLAP_MICROS = TimeUnit.SECONDS.toMicros(60);
 
     /** The successor looks as far ahead as gives it one entry per this many row ids, within limits. */
     private static final int ROW_IDS_PER_ENTRY = 1024;
@@ -46,6 +47,7 @@ final class BoundIndex {
     private final List<DenseRange> denseRanges = new ArrayList<>();
     private final long firstRowId;
     private long endRowId;
+    private long lastUsedBound = Long.MIN_VALUE;
     private @Nullable BoundIndex successor;
 
     /** The index can lack rows that are visible only before this timestamp. */
@@ -53,6 +55,28 @@ final class BoundIndex {
 
     /** Row ids that have too many rows in the index's range to list them. */
     record DenseRange(long firstRowId, long endRowId, ColumnStatistics statistics) {}
+
+    /** The part of an index that a checkpoint stores. {@code entries} alternates values and row ids. */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    record Saved(
+            ColumnRange range,
+            long firstRowId,
+            long endRowId,
+            long horizon,
+            long[] entries,
+            List<DenseRange> denseRanges) {}
+
+    BoundIndex(Saved saved) {
+        lookaheadMicros = MIN_LOOKAHEAD_MICROS;
+        range = saved.range;
+        firstRowId = saved.firstRowId;
+        endRowId = saved.endRowId;
+        horizon = saved.horizon;
+        denseRanges.addAll(saved.denseRanges);
+        for (int index = 0; index < saved.entries.length; index += 2) {
+            entries.addPair(range.lower() + saved.entries[index], firstRowId + saved.entries[index + 1]);
+        }
+    }
 
     BoundIndex(ColumnRange part, long firstRowId) {
         this(part, firstRowId, MIN_LOOKAHEAD_MICROS);
@@ -68,12 +92,46 @@ final class BoundIndex {
         endRowId = firstRowId;
     }
 
+    /**
+     * Returns what the bound passes in the shortest lookahead, with values and row ids as offsets. The result depends on nothing
+     * after the snapshot at {@code timestamp}, which ends at {@code toRowId}, or is null.
+     */
+    @Nullable
+    Saved trySaveNextEntries(long timestamp, long toRowId) {
+        if (timestamp < horizon) {
+            return null;
+        }
+        long bound = Math.max(lastUsedBound, range.lower());
+        ColumnRange next =
+                range.intersect(new BoundIndex(ColumnRange.ofBounds(range.column(), bound, bound), firstRowId).range);
+        long[] offsets = IntStream.range(0, entries.getSize())
+                .filter(index -> entries.getKey(index) >= next.lower()
+                        && entries.getKey(index) <= next.upper()
+                        && entries.getValue(index) < toRowId)
+                .boxed()
+                .flatMapToLong(index ->
+                        LongStream.of(entries.getKey(index) - next.lower(), entries.getValue(index) - firstRowId))
+                .toArray();
+        return new Saved(
+                next,
+                firstRowId,
+                Math.min(endRowId, toRowId),
+                horizon,
+                offsets,
+                denseRanges.stream()
+                        .filter(dense -> dense.firstRowId < toRowId)
+                        .map(dense ->
+                                new DenseRange(dense.firstRowId, Math.min(dense.endRowId, toRowId), dense.statistics))
+                        .toList());
+    }
+
     boolean coversRange(ColumnRange part, long timestamp) {
         return timestamp >= horizon && range.lower() <= part.lower() && part.upper() <= range.upper();
     }
 
     /** Builds as much of the successor as the bound has used of this index. Returns the index for the next run. */
     BoundIndex advanceBound(long bound, ListedRowScanner rows, long toRowId) {
+        lastUsedBound = bound;
         if (range.upper() == Long.MAX_VALUE) {
             return this;
         }

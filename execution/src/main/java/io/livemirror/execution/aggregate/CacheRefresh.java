@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * An update of a periodic query's cached aggregates, shortly before its next run is expected. That run then corrects them
  * only for the changes since the update. A refresh that is late, fails or never runs affects no answer.
  */
-public sealed class CacheRefresh permits MissedRunRefresh {
+public sealed class CacheRefresh permits MissedRunRefresh, ContinuousRefresh {
     /** Lets the query itself end first. */
     private static final long STANDBY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -90,7 +90,7 @@ public sealed class CacheRefresh permits MissedRunRefresh {
     public void refreshSource(PinnedSource source, OperatorContext context) {
         SharedPartial shared = query.findSharedPartial();
         if (shared != null) {
-            shared.refreshSource(aggregate, source, context);
+            shared.refreshSource(aggregate, source, false, context);
         } else if (standbyNumber == 0 || !isSmallSource(source)) {
             CachedScan scan = new CachedScan(aggregate, query, List.of(source), context);
             if (standbyNumber == 0 || query.mayScanStandbySources() || scan.countUncachedRows() == 0) {

@@ -71,6 +71,10 @@ final class CachedPartial {
         this.endRowId = endRowId;
     }
 
+    boolean isUncached() {
+        return content == null && parts.isEmpty();
+    }
+
     /** Returns the end of the range in a snapshot, which is its start if the snapshot is older than all of its rows. */
     long getEndRowId(TableHistory history) {
         return Math.clamp(history.getEndRowId(), firstRowId, endRowId);

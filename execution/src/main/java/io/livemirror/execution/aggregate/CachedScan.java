@@ -9,8 +9,11 @@ import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.TableHistory;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +40,12 @@ final class CachedScan implements MorselSource {
     private final List<Morsel> morsels = new ArrayList<>();
     private volatile long lastRetentionNanos = System.nanoTime();
     private volatile boolean hasLackedDeletions;
+    private volatile boolean hasLackedMemory;
 
-    private record Morsel(
-            PinnedSource source,
-            TableHistory history,
-            long sourceMinRowId,
-            DeletedRowIds deletedRowIds,
-            CachedPartial partial) {
+    /** The partials of one source, of which {@code unreadCount} have yet to be read. */
+    private record SourceRun(DeletedRowLog log, List<CachedPartial> partials, AtomicInteger unreadCount) {}
+
+    private record Morsel(PinnedSource source, TableHistory history, SourceRun run, CachedPartial partial) {
         void requestRetention(CachedPartial owner) {
             owner.requestRetention(history, source.pin().getTimestamp());
         }
@@ -63,30 +65,42 @@ final class CachedScan implements MorselSource {
                 addMorsels(source, history);
             }
         }
+        // Corrections go first, so that a run which times out in its scans has still made them.
+        List<Morsel> uncached = new ArrayList<>(0);
+        morsels.removeIf(morsel -> morsel.partial.isUncached() && uncached.add(morsel));
+        morsels.addAll(uncached);
     }
 
     private void addMorsels(PinnedSource source, TableHistory history) {
-
         List<CachedPartial> partials = query.listPartials(source.id(), history);
+        if (query.registerIfLarge(source, history)
+                && new PartialBalancer(query, layout, source.id(), history, context).tryRebalance(partials)) {
+            partials = query.listPartials(source.id(), history);
+        }
+        SourceRun run =
+                new SourceRun(query.getDeletedRows().getLog(history), partials, new AtomicInteger(partials.size()));
+        for (CachedPartial partial : partials) {
+            morsels.add(new Morsel(source, history, run, partial));
+        }
+        publishDemand(source, run);
+    }
+
+    /** Makes other queries read and keep the deleted rows that the partials need next. */
+    private void publishDemand(PinnedSource source, SourceRun run) {
         long minRowId = Long.MAX_VALUE;
-        long endRowId = 0;
-        for (CachedPartial partial : partials) {
+        long timestamp = source.pin().getTimestamp();
+        for (CachedPartial partial : run.partials) {
             Content content = partial.content;
-            if (content != null) {
-                minRowId = Math.min(minRowId, content.minRowId());
-                endRowId = Math.max(endRowId, content.endRowId());
-            }
+            minRowId = Math.min(minRowId, content == null ? partial.firstRowId : content.minRowId());
+            timestamp = content == null ? timestamp : Math.min(timestamp, content.timestamp());
         }
-        DeletedRowIds deletedRowIds = new DeletedRowIds(endRowId);
-        for (CachedPartial partial : partials) {
-            morsels.add(new Morsel(source, history, minRowId, deletedRowIds, partial));
-        }
+        run.log.replaceDemand(query, run.log.listCopiers(aggregate.shape().scan()), minRowId, timestamp);
     }
 
     /** Returns the rows of the partials that have yet to be computed. */
     long countUncachedRows() {
         return morsels.stream()
-                .filter(morsel -> morsel.partial.content == null)
+                .filter(morsel -> morsel.partial.isUncached())
                 .mapToLong(morsel -> morsel.partial.countStoredRows(morsel.history))
                 .sum();
     }
@@ -99,7 +113,15 @@ final class CachedScan implements MorselSource {
     @Override
     public Reader createReader() {
         PartialReader reader = new PartialReader();
-        return (morselIndex, sink) -> reader.readMorsel(morsels.get(morselIndex), sink);
+        IdentityHashMap<BatchSink, BatchSink> selectingSinks = new IdentityHashMap<>(1);
+        return (morselIndex, sink) -> reader.readMorsel(
+                morsels.get(morselIndex),
+                aggregate.isFamily()
+                        ? selectingSinks.computeIfAbsent(
+                                sink,
+                                _ -> QueryParameters.createSelectingSink(
+                                        aggregate, context.getEvaluationContext(), sink))
+                        : sink);
     }
 
     /** Updates the partials on the calling thread without any output, until {@code mustStop} is true. */
@@ -109,6 +131,47 @@ final class CachedScan implements MorselSource {
             reader.readMorsel(morsels.get(index), null);
             context.yieldToScheduler();
         }
+    }
+
+    /** Like {@link #updatePartials}, for those that have been computed. */
+    void correctPartials() {
+        PartialReader reader = new PartialReader();
+        morsels.stream()
+                .filter(morsel -> !morsel.partial.isUncached())
+                .forEach(morsel -> reader.readMorsel(morsel, null));
+    }
+
+    /** Like {@link #updatePartials}, for the others. It waits for the run that is scanning one, which may time out. */
+    void scanUncachedPartials(BooleanSupplier mustStop) {
+        PartialReader reader = new PartialReader();
+        reader.refreshLockTimeoutMillis = Long.MAX_VALUE;
+        for (Morsel morsel : morsels) {
+            if (morsel.partial.isUncached()) {
+                reader.readMorsel(morsel, null);
+                if (mustStop.getAsBoolean()) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Passes each partial, locked, with its content at the snapshot. That is null if it is uncached or stays locked. */
+    void visitPartialsAtSnapshot(long lockTimeoutMillis, BiConsumer<CachedPartial, @Nullable Content> visitor) {
+        PartialReader reader = new PartialReader();
+        reader.refreshLockTimeoutMillis = lockTimeoutMillis;
+        reader.visitor = visitor;
+        for (Morsel morsel : morsels) {
+            if (morsel.partial.isUncached()) {
+                visitor.accept(morsel.partial, null);
+            } else {
+                reader.readMorsel(morsel, null);
+            }
+        }
+    }
+
+    /** Returns whether the cache had no room for a partial. */
+    boolean hasLackedMemory() {
+        return hasLackedMemory;
     }
 
     /** Returns whether a partial was scanned again because its deletions were too many, or no longer kept. */
@@ -124,6 +187,8 @@ final class CachedScan implements MorselSource {
         /** Null in a refresh. */
         private @Nullable BatchSink sink;
 
+        private BiConsumer<CachedPartial, @Nullable Content> visitor = (_, _) -> {};
+        private long refreshLockTimeoutMillis;
         private int maxGroupCount;
         /** Whether a partial lacks rows whose states have been output, so that it must not be cached. */
         private boolean hasOutputEarly;
@@ -149,11 +214,24 @@ final class CachedScan implements MorselSource {
         }
 
         void readMorsel(Morsel morsel, @Nullable BatchSink morselSink) {
+            if (morsel.history.isScanExpensive()) {
+                new SharedCatchUp(query, morsel.source, morsel.history, morsel.run.log, context)
+                        .runIfBehind(morsel.partial);
+            }
+            readPartial(morsel, morselSink);
+            if (morsel.run.unreadCount.decrementAndGet() == 0) {
+                publishDemand(morsel.source, morsel.run);
+            }
+        }
+
+        private void readPartial(Morsel morsel, @Nullable BatchSink morselSink) {
             sink = morselSink;
             long idCount = morsel.partial.getEndRowId(morsel.history) - morsel.partial.firstRowId;
             maxGroupCount = Math.clamp(idCount / MIN_ROWS_PER_GROUP, MIN_GROUP_LIMIT, MAX_GROUP_LIMIT);
             List<Batch> states = new ArrayList<>(1);
-            long timeoutMillis = morselSink == null ? 0 : morsel.partial.computeLockTimeoutMillis(morsel.history);
+            long timeoutMillis = morselSink == null
+                    ? refreshLockTimeoutMillis
+                    : morsel.partial.computeLockTimeoutMillis(morsel.history);
             List<CachedPartial> parts = new ArrayList<>(0);
             boolean wasLocked = morsel.partial.lock.tryRunLocked(timeoutMillis, context, () -> {
                 try {
@@ -162,6 +240,7 @@ final class CachedScan implements MorselSource {
                         updatePartial(morsel, states);
                         morsel.partial.parts.forEach(morsel::requestRetention);
                         morsel.requestRetention(morsel.partial);
+                        visitPartial(morsel);
                     }
                 } catch (RuntimeException | Error e) {
                     // It may be half corrected.
@@ -170,9 +249,10 @@ final class CachedScan implements MorselSource {
                 }
             });
             for (CachedPartial part : parts) {
-                readMorsel(
-                        new Morsel(morsel.source, morsel.history, morsel.sourceMinRowId, morsel.deletedRowIds, part),
-                        morselSink);
+                readPartial(new Morsel(morsel.source, morsel.history, morsel.run, part), morselSink);
+            }
+            if (!wasLocked) {
+                visitor.accept(morsel.partial, null);
             }
             if (!wasLocked && morselSink != null) {
                 layout.writeStates(scanRange(morsel, morsel.partial).aggregator(), morselSink);
@@ -182,14 +262,25 @@ final class CachedScan implements MorselSource {
             }
         }
 
+        private void visitPartial(Morsel morsel) {
+            Content content = morsel.partial.content;
+            visitor.accept(
+                    morsel.partial,
+                    content != null
+                                    && content.timestamp()
+                                            == morsel.source.pin().getTimestamp()
+                            ? content
+                            : null);
+        }
+
         private void updatePartial(Morsel morsel, List<Batch> states) {
             CachedPartial partial = morsel.partial;
             if (partial.content == null) {
-                storeContent(partial, scanRange(morsel, partial), states);
+                scanParts(morsel, splitOffNewestRows(morsel), states);
                 return;
             }
             PartialUpdater.Update update = updater.startUpdate(morsel.source, morsel.history, partial, partial.content);
-            PartialUpdater.Failure failure = update.correctRows(morsel.sourceMinRowId, morsel.deletedRowIds);
+            PartialUpdater.Failure failure = update.correctRows(morsel.run.log);
             if (failure == null) {
 
                 countRowGroups("Row groups cached", morsel, partial);
@@ -213,6 +304,24 @@ final class CachedScan implements MorselSource {
                     morsel.history,
                     Math.ceilDiv(query.getMinPartialRowCount(), MIN_SPLIT_SIZE_DIVISOR),
                     splits ? SPLIT_COUNT : 1);
+            scanParts(morsel, parts.size() == 1 ? splitOffNewestRows(morsel) : parts, states);
+        }
+
+        /** A flush may drop some of the newest rows during a slow scan, and then only they are scanned again. */
+        private List<CachedPartial> splitOffNewestRows(Morsel morsel) {
+            CachedPartial partial = morsel.partial;
+            long newestIdCount = query.getMinPartialRowCount() / SPLIT_COUNT;
+            long rowId = morsel.history.getEndRowId() - newestIdCount;
+            boolean splits = rowId > partial.firstRowId + newestIdCount
+                    && rowId < partial.endRowId
+                    && query.registerIfLarge(morsel.source, morsel.history);
+            return splits
+                    ? List.of(new CachedPartial(partial.firstRowId, rowId), new CachedPartial(rowId, partial.endRowId))
+                    : List.of(partial);
+        }
+
+        private void scanParts(Morsel morsel, List<CachedPartial> parts, List<Batch> states) {
+            CachedPartial partial = morsel.partial;
             if (parts.size() == 1) {
                 storeContent(partial, scanRange(morsel, partial), states);
                 return;
@@ -224,7 +333,7 @@ final class CachedScan implements MorselSource {
                 storeContent(parts.get(index), contents.get(index), states);
             }
             partial.parts = parts;
-            query.replacePartial(morsel.source.id(), partial, parts);
+            query.replacePartials(morsel.source.id(), List.of(partial), parts);
         }
 
         private Content scanRange(Morsel morsel, CachedPartial partial) {
@@ -245,6 +354,9 @@ final class CachedScan implements MorselSource {
                             && query.resizePartial(partial, content.getRetainedBytes())
                     ? content
                     : null;
+            if (partial.content == null && query.findSharedPartial() == null && !query.isDropped(partial)) {
+                hasLackedMemory = true;
+            }
             if (sink != null) {
                 layout.writeStates(content.aggregator(), states::add);
             }

@@ -67,6 +67,11 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
+    public ColumnVector[] writeRemovalStates(int firstGroupId, int count) {
+        return new ColumnVector[0];
+    }
+
+    @Override
     public void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
         long[] stateCounts = ((LongVector) states[0]).values();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

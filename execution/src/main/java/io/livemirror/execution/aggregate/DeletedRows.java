@@ -1,87 +1,208 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.VectorBuilder;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.plan.PlanNode.TableScan;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.scan.BatchFilter;
 import io.livemirror.execution.scan.ColumnRange;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiPredicate;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The rows of a partial that were deleted between two snapshots.
- *
- * @param pruned are below the first row that the partial has counted, so that usually only their number matters
- */
-record DeletedRows(Part pruned, Part unpruned) {
-    /** In a range with more row groups, visiting each costs more than sorting the deleted rows' ids. */
-    private static final int MAX_VISITED_GROUP_COUNT = 128;
+/** The rows of a range of ids that were deleted between two snapshots. For one thread. */
+final class DeletedRows {
+    private final List<Selection> selections = new ArrayList<>();
+    private final long firstRowId;
+    private long rowCount;
 
-    /** The deletions in ({@code afterTimestamp}, {@code throughTimestamp}] of a range of ids, divided at {@code boundary}. */
-    record Request(long afterTimestamp, long throughTimestamp, long firstRowId, long boundary, long endRowId) {}
+    /** Some rows of a block, by their ascending indexes in it. */
+    private record Selection(DeletedRowBlock block, int[] indexes) {}
 
-    /** {@code scanner} outputs the rows that pass the filter with the given ranges, or returns false if one is not kept. */
-    record Part(long rowCount, BiPredicate<List<ColumnRange>, BatchSink> scanner) {}
+    /** The same, by their indexes in the vectors of the stored columns of a scan. */
+    private record Slice(ColumnVector[] vectors, int[] indexes) {}
 
-    /** Uses the values that all queries share, from {@code minRowId}. Returns null if the deletions are no longer kept. */
-    static @Nullable DeletedRows findShared(
-            ListedRowScanner rows, Request request, DeletedRowCache cache, long minRowId) {
-        List<DeletedRowCache.Chunk> chunks =
-                cache.findChunks(rows.history(), request.afterTimestamp, request.throughTimestamp);
-        return chunks == null
-                ? null
-                : new DeletedRows(
-                        selectPart(rows, request, chunks, request.firstRowId, request.boundary, minRowId),
-                        selectPart(rows, request, chunks, request.boundary, request.endRowId, minRowId));
-    }
-
-    private static Part selectPart(
-            ListedRowScanner rows,
-            Request request,
-            List<DeletedRowCache.Chunk> chunks,
+    /** Selects the deletions in ({@code afterTimestamp}, {@code throughTimestamp}], which {@code chunks} cover. */
+    DeletedRows(
+            List<DeletedRowLog.Chunk> chunks,
+            long afterTimestamp,
+            long throughTimestamp,
             long firstRowId,
-            long endRowId,
-            long minRowId) {
-        var selections = ListedRowScanner.selectDeletedRows(
-                chunks, request.afterTimestamp, request.throughTimestamp, firstRowId, endRowId);
-        return new Part(
-                selections.stream()
-                        .mapToLong(selection -> selection.indexes().length)
-                        .sum(),
-                (ranges, sink) -> rows.tryScanDeletedRows(selections, Math.min(minRowId, firstRowId), ranges, sink));
-    }
-
-    /** Reads the rows from their row groups. Returns null like {@link #findShared}. */
-    static @Nullable DeletedRows findUnshared(ListedRowScanner rows, Request request, DeletedRowIds deletedRowIds) {
-        DeletedRowIds.Interval interval = deletedRowIds.findInterval(
-                rows.history(), request.afterTimestamp, request.throughTimestamp, request.endRowId);
-        return interval == null
-                ? null
-                : new DeletedRows(
-                        slicePart(rows, request, interval, request.firstRowId, request.boundary),
-                        slicePart(rows, request, interval, request.boundary, request.endRowId));
-    }
-
-    private static Part slicePart(
-            ListedRowScanner rows, Request request, DeletedRowIds.Interval interval, long firstRowId, long endRowId) {
-        int from = interval.countRowsBefore(firstRowId);
-        int to = interval.countRowsBefore(endRowId);
-        if (rows.history().hasRowCopies()) {
-            return new Part(to - from, (ranges, sink) -> {
-                if (from == to) {
-                    return true;
+            long endRowId) {
+        this.firstRowId = firstRowId;
+        for (int index = 0; index < chunks.size() && firstRowId < endRowId; index++) {
+            for (DeletedRowBlock block : chunks.get(index).blocks()) {
+                int from = block.countRowsBefore(firstRowId);
+                int to = block.countRowsBefore(endRowId);
+                if (from < to) {
+                    selectRows(block, from, to, afterTimestamp, throughTimestamp);
                 }
-                rows.history().prefetchRows(interval.claimPrefetchedRowIds(from, to));
-                return rows.tryScanRows(interval.copySortedRowIds(from, to), ranges, sink);
-            });
+            }
         }
-        boolean visitsGroups = request.throughTimestamp == rows.source().pin().getTimestamp()
-                && from < to
-                && rows.history().countRowGroups(firstRowId, endRowId) <= Math.min(MAX_VISITED_GROUP_COUNT, to - from);
-        return new Part(
-                to - from,
-                (ranges, sink) -> from == to
-                        || (visitsGroups
-                                && rows.tryScanRecentlyDeletedRows(
-                                        request.afterTimestamp, firstRowId, endRowId, to - from, ranges, sink))
-                        || rows.tryScanRows(interval.copySortedRowIds(from, to), ranges, sink));
+    }
+
+    private void selectRows(DeletedRowBlock block, int from, int to, long afterTimestamp, long throughTimestamp) {
+        int[] indexes = new int[to - from];
+        long[] timestamps = block.timestamps;
+        int count = 0;
+        for (int index = from; index < to; index++) {
+            indexes[count] = index;
+            count += timestamps[index] > afterTimestamp && timestamps[index] <= throughTimestamp ? 1 : 0;
+        }
+        if (count > 0) {
+            selections.add(new Selection(block, count == indexes.length ? indexes : Arrays.copyOf(indexes, count)));
+            rowCount += count;
+        }
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    /** Outputs the rows that pass the filter with {@code ranges}, once. Returns false if one is no longer stored. */
+    boolean tryScanRows(
+            DeletedRowLog log,
+            ListedRowScanner rows,
+            BatchFilter filter,
+            List<ColumnRange> ranges,
+            BatchSink sink,
+            OperatorContext context) {
+        if (rowCount == 0) {
+            return true;
+        }
+        List<ColumnCopier> columns = log.listCopiers(rows.scan());
+        LongArrayList uncopiedRowIds = new LongArrayList();
+        List<Slice> slices = new ArrayList<>();
+        int batchRowCount = 0;
+        for (Selection selection : selections) {
+            if (batchRowCount + selection.indexes.length > Batch.TARGET_ROW_COUNT) {
+                filter.outputAcceptedRows(concatenateSlices(rows, slices, batchRowCount), ranges, sink);
+                slices.clear();
+                batchRowCount = 0;
+                ThreadBudget.checkCancellation();
+            }
+            Slice slice =
+                    findSlice(selection, selection.block.getValues(log, rows, columns, firstRowId, context), columns);
+            if (slice == null) {
+                Arrays.stream(selection.indexes)
+                        .forEach(index -> uncopiedRowIds.addLong(selection.block.rowIds[index]));
+            } else {
+                slices.add(slice);
+                batchRowCount += slice.indexes.length;
+            }
+        }
+        if (batchRowCount > 0) {
+            filter.outputAcceptedRows(concatenateSlices(rows, slices, batchRowCount), ranges, sink);
+        }
+        context.addCounter("Rows scanned", rowCount - uncopiedRowIds.size());
+        long[] rowIds = uncopiedRowIds.toLongArray();
+        Arrays.sort(rowIds);
+        return rows.tryScanRows(rowIds, ranges, sink);
+    }
+
+    private static @Nullable Slice findSlice(
+            Selection selection, DeletedRowBlock.LoadedValues values, List<ColumnCopier> columns) {
+        int[] indexes = selection.indexes;
+        if (indexes[0] < values.fromIndex() || indexes[indexes.length - 1] >= values.toIndex()) {
+            return null;
+        }
+        ColumnVector[] vectors = new ColumnVector[columns.size()];
+        for (int column = 0; column < vectors.length; column++) {
+            ColumnVector vector = values.findVector(columns.get(column));
+            if (vector == null) {
+                return null;
+            }
+            vectors[column] = vector;
+        }
+        for (int index = 0; index < indexes.length; index++) {
+            indexes[index] -= values.fromIndex();
+        }
+        return new Slice(vectors, indexes);
+    }
+
+    private static Batch concatenateSlices(ListedRowScanner rows, List<Slice> slices, int rowCount) {
+        List<Integer> columnIds = rows.scan().columnIds();
+        ColumnVector[] vectors = new ColumnVector[columnIds.size()];
+        int storedIndex = 0;
+        for (int column = 0; column < vectors.length; column++) {
+            if (columnIds.get(column) == TableScan.SOURCE_COLUMN_ID) {
+                VectorBuilder name = new VectorBuilder(DataType.TEXT, 1);
+                name.appendString(rows.source().name());
+                vectors[column] = Vectors.repeatValue(name.build(), 0, rowCount);
+            } else {
+                vectors[column] = concatenateColumn(rows.scan(), column, slices, storedIndex++, rowCount);
+            }
+        }
+        return new Batch(vectors, rowCount);
+    }
+
+    private static ColumnVector concatenateColumn(
+            TableScan scan, int column, List<Slice> slices, int storedIndex, int rowCount) {
+        ColumnVector first = slices.getFirst().vectors[storedIndex];
+        if (slices.size() == 1) {
+            return first.select(slices.getFirst().indexes, rowCount);
+        }
+        boolean isUniform = true;
+        for (Slice slice : slices) {
+            isUniform &= haveSameEncoding(first, slice.vectors[storedIndex]);
+        }
+        if (isUniform) {
+            return concatenateUniformColumn(first, slices, storedIndex, rowCount);
+        }
+        VectorBuilder builder = new VectorBuilder(PlanNodes.getColumnTypes(scan).get(column), rowCount);
+        slices.forEach(
+                slice -> builder.appendSelected(slice.vectors[storedIndex], slice.indexes, 0, slice.indexes.length));
+        return builder.build();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean haveSameEncoding(ColumnVector first, ColumnVector second) {
+        return first instanceof LongVector longs
+                ? second instanceof LongVector other && longs.scale() == other.scale()
+                : first instanceof DictionaryVector coded
+                        && second instanceof DictionaryVector otherCoded
+                        && coded.dictionary() == otherCoded.dictionary();
+    }
+
+    private static ColumnVector concatenateUniformColumn(
+            ColumnVector first, List<Slice> slices, int storedIndex, int rowCount) {
+        long[] longs = new long[first instanceof LongVector ? rowCount : 0];
+        int[] codes = new int[rowCount - longs.length];
+        boolean[] nulls = null;
+        int offset = 0;
+        for (Slice slice : slices) {
+            ColumnVector vector = slice.vectors[storedIndex];
+            int[] indexes = slice.indexes;
+            if (vector instanceof LongVector source) {
+                for (int index = 0; index < indexes.length; index++) {
+                    longs[offset + index] = source.values()[indexes[index]];
+                }
+            } else if (vector instanceof DictionaryVector source) {
+                for (int index = 0; index < indexes.length; index++) {
+                    codes[offset + index] = source.codes()[indexes[index]];
+                }
+            }
+            boolean[] sourceNulls = vector.nulls();
+            if (sourceNulls != null) {
+                nulls = nulls == null ? new boolean[rowCount] : nulls;
+                for (int index = 0; index < indexes.length; index++) {
+                    nulls[offset + index] = sourceNulls[indexes[index]];
+                }
+            }
+            offset += indexes.length;
+        }
+        return first instanceof DictionaryVector coded
+                ? new DictionaryVector(codes, nulls, coded.dictionary(), coded.dictionarySize())
+                : new LongVector(longs, nulls, ((LongVector) first).scale());
     }
 }

@@ -377,6 +377,11 @@ final class ExactSumAccumulator implements Accumulator {
     }
 
     @Override
+    public ColumnVector @Nullable [] writeRemovalStates(int firstGroupId, int count) {
+        return hasOnlyLongSums() ? new ColumnVector[0] : null;
+    }
+
+    @Override
     public void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
         remainingMagnitude = 0;
         long[] counts = ((LongVector) states[1]).values();

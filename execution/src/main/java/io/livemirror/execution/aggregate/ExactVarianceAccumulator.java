@@ -80,6 +80,13 @@ final class ExactVarianceAccumulator implements Accumulator {
     }
 
     @Override
+    public ColumnVector @Nullable [] writeRemovalStates(int firstGroupId, int count) {
+        return sums.writeRemovalStates(firstGroupId, count) == null
+                ? null
+                : squareSums.writeRemovalStates(firstGroupId, count);
+    }
+
+    @Override
     public void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
         sums.mergeStates(groupIds, states, rowCount);
         squareSums.mergeStates(groupIds, new ColumnVector[] {states[2], states[1]}, rowCount);

@@ -8,6 +8,8 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,6 +174,50 @@ final class ExtremumAccumulator implements Accumulator {
         maximums[groupId] = topValues.getMaximum(groupId);
         hasLong[groupId] = !topValues.isEmpty(groupId);
         return isExact;
+    }
+
+    /** Returns each group's further top values, and the last known one if lower values are missing. */
+    @Override
+    public ColumnVector @Nullable [] writeRemovalStates(int firstGroupId, int count) {
+        TopValues top = topValues;
+        if (top == null || !others.isEmpty()) {
+            return null;
+        }
+        ColumnVector[] states = new ColumnVector[TopValues.CAPACITY];
+        for (int column = 0; column < states.length; column++) {
+            long[] keys = new long[count];
+            boolean[] nulls = new boolean[count];
+            for (int index = 0; index < count; index++) {
+                int groupId = firstGroupId + index;
+                int rank = column < states.length - 1
+                        ? column + 1
+                        : top.isTruncated(groupId) ? top.getCount(groupId) - 1 : TopValues.CAPACITY;
+                nulls[index] = rank >= top.getCount(groupId);
+                keys[index] = nulls[index] ? 0 : top.getValue(groupId, rank);
+            }
+            states[column] = new LongVector(keys, nulls, Math.max(scale, 0));
+        }
+        return states;
+    }
+
+    @Override
+    public void mergeRemovalStates(int[] groupIds, Iterator<ColumnVector> states, int rowCount) {
+        TopValues top = Objects.requireNonNull(topValues);
+        for (int column = 0; column < TopValues.CAPACITY; column++) {
+            LongVector keys = (LongVector) states.next();
+            // With another scale the extremum is not among the top values, and removing it fails.
+            for (int rowIndex = 0; rowIndex < rowCount && keys.scale() == scale; rowIndex++) {
+                long key = keys.values()[rowIndex];
+                if (keys.isNull(rowIndex) || !top.isCandidate(groupIds[rowIndex], key)) {
+                    continue;
+                }
+                if (column < TopValues.CAPACITY - 1) {
+                    top.addValue(groupIds[rowIndex], key);
+                } else {
+                    top.truncateBelow(groupIds[rowIndex], key);
+                }
+            }
+        }
     }
 
     /** Converts doubles to longs of the same order. It keeps the sign of zero, so that it can be undone. */

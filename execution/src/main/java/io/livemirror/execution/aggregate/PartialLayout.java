@@ -6,8 +6,8 @@ import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.plan.AggregateCall;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of a cached partial, and their conversion to the states that its query expects. */
 final class PartialLayout {
@@ -44,18 +44,29 @@ final class PartialLayout {
 
     /** Outputs the groups that still have rows. */
     void writeStates(Aggregator aggregator, BatchSink sink) {
-        aggregator.writeOutput(true, states -> {
-            long[] rowCounts = ((LongVector) states.columns()[rowCountColumn]).values();
-            int[] groupIds = new int[states.rowCount()];
-            int keptCount = 0;
-            for (int groupId = 0; groupId < groupIds.length; groupId++) {
-                groupIds[keptCount] = groupId;
-                keptCount += rowCounts[groupId] > 0 ? 1 : 0;
-            }
-            Batch output = new Batch(Arrays.copyOf(states.columns(), stateColumnCount), states.rowCount());
-            if (keptCount > 0) {
-                sink.accept(keptCount == output.rowCount() ? output : output.select(groupIds, keptCount));
-            }
-        });
+        aggregator.writeOutput(true, states -> outputUsedGroups(states, stateColumnCount, sink));
+    }
+
+    /** Returns the same groups for {@link Aggregator#importGroups}, or null if a copy could not remove rows. */
+    @Nullable
+    List<Batch> tryExportGroups(Aggregator aggregator) {
+        List<Batch> batches = new ArrayList<>();
+        return aggregator.tryExportGroups(states -> outputUsedGroups(states, states.columns().length, batches::add))
+                ? batches
+                : null;
+    }
+
+    private void outputUsedGroups(Batch states, int columnCount, BatchSink sink) {
+        long[] rowCounts = ((LongVector) states.columns()[rowCountColumn]).values();
+        int[] groupIds = new int[states.rowCount()];
+        int keptCount = 0;
+        for (int groupId = 0; groupId < groupIds.length; groupId++) {
+            groupIds[keptCount] = groupId;
+            keptCount += rowCounts[groupId] > 0 ? 1 : 0;
+        }
+        Batch output = states.keepLeadingColumns(columnCount);
+        if (keptCount > 0) {
+            sink.accept(keptCount == output.rowCount() ? output : output.select(groupIds, keptCount));
+        }
     }
 }

@@ -13,6 +13,12 @@ final class PartialLock {
 
     /** Runs {@code action} with the lock, unless that takes over {@code timeoutMillis}, and returns whether it has. */
     boolean tryRunLocked(long timeoutMillis, OperatorContext context, Runnable action) {
+        // The loser of a hedge is cancelled, and stopping in the middle would discard the partial.
+        return tryRunExclusively(timeoutMillis, context, () -> context.runDeferringCancellation(action));
+    }
+
+    /** Like {@link #tryRunLocked}, for an action that may be cancelled at any time. */
+    boolean tryRunExclusively(long timeoutMillis, OperatorContext context, Runnable action) {
         boolean isLocked = permit.tryAcquire();
         for (long remainingMillis = timeoutMillis;
                 !isLocked && remainingMillis > 0;
@@ -23,8 +29,7 @@ final class PartialLock {
         }
         if (isLocked) {
             try {
-                // The loser of a hedge is cancelled, and stopping in the middle would discard the partial.
-                context.runDeferringCancellation(action);
+                action.run();
             } finally {
                 permit.release();
             }

@@ -8,6 +8,7 @@ import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.Projection;
+import io.livemirror.execution.scan.BatchFilter;
 import io.livemirror.execution.scan.ColumnRange;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scan.RowGroupScanner;
@@ -42,6 +43,8 @@ final class PartialUpdater {
     private final AggregateCache.Query query;
     private final UnaryOperator<Aggregator> progressListener;
     private final RowGroupScanner scanner;
+    private final BatchFilter batchFilter;
+    private final OperatorContext context;
     private final List<ColumnRange> ranges;
     private final List<Projection> projections = new ArrayList<>();
 
@@ -68,6 +71,9 @@ final class PartialUpdater {
         this.layout = layout;
         scanner =
                 new RowGroupScanner(aggregate.shape().scan(), aggregate.shape().filter(), List.of(), context);
+        batchFilter =
+                new BatchFilter(aggregate.shape().scan(), aggregate.shape().filter(), context.getEvaluationContext());
+        this.context = context;
         ranges = aggregate.listRanges(aggregate.timeRange());
         for (List<Expression> expressions : aggregate.shape().projections()) {
             projections.add(new Projection(expressions, context.getEvaluationContext()));
@@ -116,14 +122,12 @@ final class PartialUpdater {
             visibleRowCount = previous.visibleRowCount();
         }
 
-        /** Returns null on success. {@code sourceMinRowId} is a hint of the first row that the source's partials need. */
+        /** Returns null on success. */
         @Nullable
-        Failure correctRows(long sourceMinRowId, DeletedRowIds deletedRowIds) {
+        Failure correctRows(DeletedRowLog log) {
             Remover remover = new Remover(aggregator);
             try {
-                boolean isCorrected = tryApplyDeletions(sourceMinRowId, deletedRowIds, remover)
-                        && remover.isExact
-                        && tryMoveTimeRange(remover);
+                boolean isCorrected = tryApplyDeletions(log, remover) && remover.isExact && tryMoveTimeRange(remover);
                 return !remover.isExact ? Failure.INEXACT : isCorrected ? null : classifyFailure();
             } catch (LivemirrorException e) {
                 // A scan orders its conjuncts differently, so it alone decides whether a value is an error.
@@ -134,11 +138,42 @@ final class PartialUpdater {
             }
         }
 
+        /** Removes only the rows that were deleted up to {@code throughTimestamp}, which precedes the snapshot. Returns null on failure. */
+        @Nullable
+        Content tryRemoveRowsThrough(long throughTimestamp, DeletedRowLog log) {
+            List<DeletedRowLog.Chunk> chunks = log.findChunks(history, previous.timestamp(), throughTimestamp, context);
+            if (chunks == null) {
+                return null;
+            }
+            long boundary = Math.min(minRowId, previous.endRowId());
+            DeletedRows pruned = new DeletedRows(chunks, previous.timestamp(), throughTimestamp, firstRowId, boundary);
+            DeletedRows unpruned =
+                    new DeletedRows(chunks, previous.timestamp(), throughTimestamp, boundary, previous.endRowId());
+            Remover remover = new Remover(aggregator);
+            return (unpruned.tryScanRows(
+                                    log,
+                                    rows,
+                                    batchFilter,
+                                    aggregate.listRanges(previous.timeRange()),
+                                    remover,
+                                    context)
+                            && remover.isExact)
+                    ? new Content(
+                            aggregator,
+                            throughTimestamp,
+                            previous.endRowId(),
+                            minRowId,
+                            visibleRowCount - pruned.getRowCount() - unpruned.getRowCount(),
+                            previous.timeRange(),
+                            previous.boundIndexes())
+                    : null;
+        }
+
         private Failure classifyFailure() {
             return timestamp < previous.timestamp() && !isModified ? Failure.OLD_SNAPSHOT : Failure.UNAVAILABLE;
         }
 
-        private boolean tryApplyDeletions(long sourceMinRowId, DeletedRowIds deletedRowIds, Remover remover) {
+        private boolean tryApplyDeletions(DeletedRowLog log, Remover remover) {
             long after = Math.min(timestamp, previous.timestamp());
             long through = Math.max(timestamp, previous.timestamp());
             boolean isEarlier = timestamp < previous.timestamp();
@@ -148,36 +183,41 @@ final class PartialUpdater {
                     ? MANY_GROUPS_REMOVED_ROW_COST
                     : REMOVED_ROW_COST;
             long maxRowCount = MIN_RESCAN_COST + visibleRowCount / rowCost - laterRowCount;
-            DeletedRows.Request request =
-                    new DeletedRows.Request(after, through, firstRowId, boundary, previous.endRowId());
-            DeletedRows deleted = query.sharesDeletedRows(history)
-                    ? DeletedRows.findShared(rows, request, query.getDeletedRows(), sourceMinRowId)
-                    : DeletedRows.findUnshared(rows, request, deletedRowIds);
-            if (deleted == null) {
+            List<DeletedRowLog.Chunk> chunks = log.findChunks(history, after, through, context);
+            if (chunks == null) {
                 // Rows only disappear from the range, so an equal count means that none has.
                 return !isEarlier && countVisibleRows(history.listSpans(firstRowId, commonEndRowId)) == visibleRowCount;
             }
-            if (deleted.unpruned().rowCount() > maxRowCount) {
+            // No row below the boundary has passed the filter, so usually only their number matters.
+            DeletedRows pruned = new DeletedRows(chunks, after, through, firstRowId, boundary);
+            DeletedRows unpruned = new DeletedRows(chunks, after, through, boundary, previous.endRowId());
+            if (unpruned.getRowCount() > maxRowCount) {
                 return false;
             }
             isModified = true;
-            query.countChangedRows(deleted.unpruned().rowCount() + Math.abs(endRowId - previous.endRowId()));
-            long deletedCount = deleted.pruned().rowCount() + deleted.unpruned().rowCount();
+            query.countChangedRows(unpruned.getRowCount() + Math.abs(endRowId - previous.endRowId()));
+            long deletedCount = pruned.getRowCount() + unpruned.getRowCount();
             List<ColumnRange> previousRanges = aggregate.listRanges(previous.timeRange());
 
             if (!isEarlier) {
                 visibleRowCount -= deletedCount;
-                return deleted.unpruned().scanner().test(previousRanges, remover);
+                return unpruned.tryScanRows(log, rows, batchFilter, previousRanges, remover, context);
             }
             // At an earlier snapshot the deleted rows are visible again, and the rows inserted since are not.
             visibleRowCount += deletedCount - laterRowCount;
             BatchSink adder = createAdder(aggregator);
             return laterRowCount <= MAX_UNDONE_INSERTION_COUNT
-                    && deleted.unpruned().scanner().test(previousRanges, adder)
-                    && deleted.pruned().scanner().test(previousRanges, batch -> {
-                        minRowId = firstRowId;
-                        adder.accept(batch);
-                    })
+                    && unpruned.tryScanRows(log, rows, batchFilter, previousRanges, adder, context)
+                    && pruned.tryScanRows(
+                            log,
+                            rows,
+                            batchFilter,
+                            previousRanges,
+                            batch -> {
+                                minRowId = firstRowId;
+                                adder.accept(batch);
+                            },
+                            context)
                     && rows.tryScanRows(
                             LongStream.range(commonEndRowId, previous.endRowId())
                                     .toArray(),

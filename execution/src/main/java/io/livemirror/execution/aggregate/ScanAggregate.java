@@ -25,13 +25,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeRange the filter's first range on a timestamp column. A predicate on {@code now()} moves it with each run,
  *     so it is not part of the shape.
+ * @param node the query that is running, which in a family selects some of the groups of the shape
  */
-record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
+record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange, Aggregate node) {
     /**
      * What all runs of a cached query share.
      *
      * @param scan the scan without its filter
      * @param projections the expressions of each projection, from the scan upward
+     * @param parameterColumns the scan columns by which a {@linkplain QueryParameters family} also groups, or none
+     * @param isTemplate whether the shape only identifies a {@link QueryTemplate}, and has no partials
      */
     record Shape(
             TableScan scan,
@@ -40,7 +43,9 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
             List<DataType> inputTypes,
             List<Integer> groupColumns,
             List<AggregateCall> calls,
-            ZoneId timeZone) {
+            ZoneId timeZone,
+            List<Integer> parameterColumns,
+            boolean isTemplate) {
         private static final int BYTES_PER_CALL_OR_RANGE = 128;
 
         long estimateRetainedBytes() {
@@ -56,6 +61,29 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
     private static final int MAX_COLUMN_COUNT = 128;
 
     static @Nullable ScanAggregate tryCreate(Aggregate node, EvaluationContext context) {
+        return tryCreate(node, node, List.of(), false, context);
+    }
+
+    @Nullable
+    ScanAggregate tryCreateFamily(QueryParameters parameters, List<Integer> columns, boolean isTemplate) {
+        return tryCreate(
+                parameters.createFamilyQuery(node, columns),
+                node,
+                columns,
+                isTemplate,
+                EvaluationContext.ofTimeZone(shape.timeZone));
+    }
+
+    boolean isFamily() {
+        return !shape.parameterColumns.isEmpty();
+    }
+
+    private static @Nullable ScanAggregate tryCreate(
+            Aggregate node,
+            Aggregate runningNode,
+            List<Integer> parameterColumns,
+            boolean isTemplate,
+            EvaluationContext context) {
         List<List<Expression>> projections = new ArrayList<>();
         PlanNode input = node.input();
         while (input instanceof Project project) {
@@ -90,8 +118,10 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange) {
                 layout.inputTypes(),
                 node.groupColumns(),
                 node.calls(),
-                context.getTimeZone());
-        return new ScanAggregate(shape, timeRange);
+                context.getTimeZone(),
+                parameterColumns,
+                isTemplate);
+        return new ScanAggregate(shape, timeRange, runningNode);
     }
 
     private static @Nullable ColumnRange findTimeRange(ScanFilter filter, List<DataType> columnTypes) {

@@ -57,6 +57,7 @@ final class SharedPartial {
         List<Input> inputs = listInputs(aggregate, sources);
         List<Batch> states = new ArrayList<>();
         return tryRunLocked(
+                        LOCK_TIMEOUT_MILLIS,
                         context,
                         () -> tryAcceptSources(inputs)
                                 && tryUpdate(aggregate, inputs, context)
@@ -65,10 +66,14 @@ final class SharedPartial {
                 : null;
     }
 
-    /** Updates one source, if the partial has it. */
-    void refreshSource(ScanAggregate aggregate, PinnedSource source, OperatorContext context) {
+    /** Updates one source, if the partial has it or {@code mayAddSource} is true. */
+    void refreshSource(ScanAggregate aggregate, PinnedSource source, boolean mayAddSource, OperatorContext context) {
         List<Input> inputs = listInputs(aggregate, List.of(source));
-        tryRunLocked(context, () -> inputs.stream().anyMatch(this::isCached) && tryUpdate(aggregate, inputs, context));
+        tryRunLocked(
+                mayAddSource ? Long.MAX_VALUE : LOCK_TIMEOUT_MILLIS,
+                context,
+                () -> (mayAddSource || inputs.stream().anyMatch(this::isCached))
+                        && tryUpdate(aggregate, inputs, context));
     }
 
     private List<Input> listInputs(ScanAggregate aggregate, List<PinnedSource> sources) {
@@ -84,9 +89,9 @@ final class SharedPartial {
         return inputs;
     }
 
-    private boolean tryRunLocked(OperatorContext context, BooleanSupplier action) {
+    private boolean tryRunLocked(long timeoutMillis, OperatorContext context, BooleanSupplier action) {
         AtomicBoolean result = new AtomicBoolean();
-        lock.tryRunLocked(LOCK_TIMEOUT_MILLIS, context, () -> {
+        lock.tryRunLocked(timeoutMillis, context, () -> {
             try {
                 result.set(action.getAsBoolean());
             } catch (RuntimeException | Error e) {
@@ -164,14 +169,16 @@ final class SharedPartial {
                         ? previous
                         : Content.createEmpty(
                                 aggregator, input.source.pin().getTimestamp(), rows.firstRowId, aggregate.timeRange()));
-        if (previous != null
-                && update.correctRows(previous.minRowId(), new DeletedRowIds(previous.endRowId())) != null) {
+        DeletedRowLog log = query.getDeletedRows().getLog(input.history);
+        if (previous != null && update.correctRows(log) != null) {
             return false;
         }
         context.addCounter(
                 previous == null ? "Row groups scanned" : "Row groups cached",
                 input.history.countRowGroups(rows.firstRowId, rows.getEndRowId(input.history)));
-        rows.content = update.addNewRows();
+        Content content = update.addNewRows();
+        rows.content = content;
+        log.replaceDemand(query, log.listCopiers(aggregate.shape().scan()), content.minRowId(), content.timestamp());
         rows.requestRetention(input.history, input.source.pin().getTimestamp());
         return true;
     }

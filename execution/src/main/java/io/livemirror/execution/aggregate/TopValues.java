@@ -7,7 +7,7 @@ import java.util.Arrays;
  * that holds the current one is deleted.
  */
 final class TopValues {
-    private static final int CAPACITY = 4;
+    static final int CAPACITY = 4;
 
     /** Each group's values in descending order. No value that is missing exceeds the last. */
     private long[] values = {};
@@ -65,6 +65,27 @@ final class TopValues {
         }
         updateThreshold(groupId);
         return true;
+    }
+
+    /** States that values up to {@code value}, which does not exceed the maximum, can be missing. */
+    void truncateBelow(int groupId, long value) {
+        while (getValue(groupId, counts[groupId] - 1) < value) {
+            counts[groupId]--;
+        }
+        isTruncated[groupId] = true;
+        updateThreshold(groupId);
+    }
+
+    int getCount(int groupId) {
+        return counts[groupId];
+    }
+
+    long getValue(int groupId, int rank) {
+        return values[CAPACITY * groupId + rank];
+    }
+
+    boolean isTruncated(int groupId) {
+        return isTruncated[groupId];
     }
 
     boolean isEmpty(int groupId) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a row group, visible or not, whose {@code values} are in a narrow range. */
 public record RangeIndex(int[] rowIndexes, long[] values) {
-    private static final int MAX_ENTRY_COUNT = 1024;
+    private static final int MIN_ENTRY_LIMIT = 1024;
+    private static final int MIN_ROWS_PER_ENTRY = 64;
 
     /** Returns the index of the rows from {@code fromRow} to {@code toRow}, or null if too many are in {@code range}. */
     public static @Nullable RangeIndex tryBuild(EncodedColumn column, ColumnRange range, int fromRow, int toRow) {
@@ -30,7 +31,8 @@ public record RangeIndex(int[] rowIndexes, long[] values) {
             ColumnBlock block = column.getBlock(blockIndex);
             selection.load(allRows, 0, Math.max(0, fromRow - firstRow), Math.min(BLOCK_ROW_COUNT, toRow - firstRow));
             range.filterBlock(block, selection);
-            if (rowIndexes.size() + selection.getCount() > MAX_ENTRY_COUNT) {
+            if (rowIndexes.size() + selection.getCount()
+                    > Math.max(MIN_ENTRY_LIMIT, (toRow - fromRow) / MIN_ROWS_PER_ENTRY)) {
                 return null;
             }
             for (int index = 0; index < selection.getCount(); index++) {

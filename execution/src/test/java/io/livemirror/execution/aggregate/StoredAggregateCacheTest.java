@@ -47,23 +47,27 @@ class StoredAggregateCacheTest {
         }
     }
 
-    /** The shared values overflow their third of the memory, so the partials then read the row groups. */
+    /** An idle query keeps the shared values until they overflow the memory, which must stay bounded. */
     @Test
     void severalPartialsAreCorrectedWithoutSharedValues(@TempDir Path directory) throws IOException {
         try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 512)) {
             AggregateCache cache = new AggregateCache(1_200_000, parcels, 2 * ROW_COUNT);
             parcels.loadRows(5 * ROW_COUNT);
+            Aggregate idleNode = parcels.createDashboard("count", 2, 1_000_000);
+            checkAnswer(parcels, cache, idleNode, parcels.nowMicros, directory);
+            DeletedRowCache deletedRows = cache.findQuery(ScanAggregate.tryCreate(idleNode, EvaluationContext.UTC))
+                    .getDeletedRows();
+            long maxRetainedBytes = 0;
             for (int run = 0; run < 40; run++) {
                 parcels.updateRows(100_000, 1000);
+                maxRetainedBytes =
+                        Math.max(maxRetainedBytes, cache.getRetainedBytes() + deletedRows.getRetainedBytes());
                 Aggregate node = parcels.createDashboard("count", 1, 1_000_000);
                 assertThat(checkAnswer(parcels, cache, node, parcels.nowMicros, directory) > 0)
                         .isEqualTo(run == 0);
             }
-            Aggregate node = parcels.createDashboard("count", 1, 1_000_000);
-            assertThat(cache.findQuery(ScanAggregate.tryCreate(node, EvaluationContext.UTC))
-                            .getDeletedRows()
-                            .hasRoom())
-                    .isFalse();
+            assertThat(maxRetainedBytes).isBetween(1_150_000L, 1_300_000L);
+            checkAnswer(parcels, cache, idleNode, parcels.nowMicros, directory);
         }
     }
 
@@ -81,7 +85,7 @@ class StoredAggregateCacheTest {
         }
     }
 
-    /** With small partials the queries share the values of deleted rows, and with large ones they do not. */
+    /** The table has many partials, or one. */
     @ParameterizedTest
     @ValueSource(ints = {4096, 1 << 22})
     void correctionFromRowCopiesEqualsScan(int minPartialRowCount, @TempDir Path directory) throws IOException {
@@ -97,6 +101,38 @@ class StoredAggregateCacheTest {
                         .isEqualTo(run == 0);
             }
             assertThat(directory.resolve("spill")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    void firstQueryAppliesALongIntervalOfDeletionsForTheOthers(@TempDir Path directory) throws IOException {
+        try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 2048)) {
+            parcels.missingFile = new LocalFile(() -> directory.resolve("missing"), 1, () -> {});
+            AggregateCache cache = new AggregateCache(1 << 28, parcels, 4096);
+            parcels.loadRows(2 * ROW_COUNT);
+            for (int run = 0; run < 20; run++) {
+                parcels.engine.getBufferPool().evictAllBuffers();
+                IntStream.range(0, run < 10 ? 1 : 3).forEach(_ -> parcels.updateRows(1_000_000, 300));
+                checkAnswer(
+                        parcels, cache, parcels.createDashboard("count", 1, 4_000_000), parcels.nowMicros, directory);
+                Aggregate second = parcels.createDashboard("count", 2, 4_000_000);
+                if (run >= 10) {
+                    try (SnapshotPin pin = parcels.store.pinSnapshot(parcels.nowMicros)) {
+                        ScanAggregate aggregate = ScanAggregate.tryCreate(second, EvaluationContext.UTC);
+                        assertThat(cache.findQuery(aggregate)
+                                        .findPartials(
+                                                1,
+                                                pin.findHistory(aggregate
+                                                        .shape()
+                                                        .scan()
+                                                        .table()
+                                                        .id())))
+                                .allMatch(partial -> partial.content.timestamp() == parcels.nowMicros - 2_000_000);
+                    }
+                }
+                assertThat(checkAnswer(parcels, cache, second, parcels.nowMicros, directory) > 0)
+                        .isEqualTo(run == 0);
+            }
         }
     }
 

@@ -284,17 +284,6 @@ public final class ModelTable {
             return visitedCount == rowIds.length;
         }
 
-        /** Row groups record fewer deletions than the table. */
-        @Override
-        public int[] listRecentlyDeletedRows(Span span, long afterTimestamp) {
-            List<Row> rows = ((View) span.view()).group.rows;
-            long trimTimestamp = Math.max(afterTimestamp, timestamp - 1);
-            return IntStream.range(span.fromRow(), span.toRow())
-                    .map(index -> span.fromRow() + span.toRow() - 1 - index)
-                    .filter(index -> rows.get(index).deletedAt > trimTimestamp && rows.get(index).deletedAt <= snapshot)
-                    .toArray();
-        }
-
         @Override
         public void requestRetention(Object owner, long retainedTimestamp) {}
     }

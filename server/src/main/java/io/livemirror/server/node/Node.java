@@ -16,6 +16,7 @@ import io.livemirror.cluster.identity.StoreAdoption;
 import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
 import io.livemirror.cluster.placement.ReplicaShortage;
+import io.livemirror.cluster.query.AggregateAttachments;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.recovery.CommitRecorder;
@@ -167,6 +168,8 @@ final class Node {
                 objectStore,
                 Clock.SYSTEM,
                 storageExecutor);
+        AggregateAttachments attachments = new AggregateAttachments();
+        storage.setAttachments(attachments);
         SourceHost host = addService(SourceHost.start(
                 SourceHostOptions.createDefault(directory.getLogDirectory(), config.logBudgetBytes())
                         .withCheckpointInterval(config.checkpointInterval()),
@@ -192,6 +195,9 @@ final class Node {
                 host,
                 host.getPins()));
         queries.setNamedSnapshots(snapshots.getOpenSnapshots());
+        attachments.attachService(queries);
+        // Services close in reverse order, so this precedes the closing of the stores.
+        addService((AutoCloseable) storage::keepRowCopies);
         addService(MemoryBalancer.start(
                 memory, storageBudget, queries.getMemoryPool().getNativePool()));
         ConnectorHost connectors = addService(ConnectorHost.start(

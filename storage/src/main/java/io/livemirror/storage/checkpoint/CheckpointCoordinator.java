@@ -14,6 +14,7 @@ import io.livemirror.storage.object.CommittedCheckpoints;
 import io.livemirror.storage.object.ObjectName;
 import io.livemirror.storage.object.RangeObject;
 import io.livemirror.storage.object.UploadTerm;
+import io.livemirror.storage.rowgroup.RowCopy;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.TableCorruption;
 import io.livemirror.storage.table.SourceContext;
@@ -44,6 +45,7 @@ public final class CheckpointCoordinator {
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long AGGREGATE_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(25);
     private static final int ADOPTION_STEP_OBJECT_COUNT = 128;
 
     private final MaintenanceContext context;
@@ -66,6 +68,9 @@ public final class CheckpointCoordinator {
     private volatile @Nullable Committed committed;
     /** The error of the object store that ended the last read of a manifest. */
     private @Nullable IOException readFailure;
+
+    /** Earlier aggregates are not adopted, also because a restored store lacks the deletions before its checkpoint. */
+    private volatile long minAggregateTimestamp = Long.MIN_VALUE;
 
     private boolean needsNewBase;
     private boolean isWriting;
@@ -129,6 +134,32 @@ public final class CheckpointCoordinator {
             role.setCommittedNames(state.getReferencedNames());
             committedCheckpoints.recordManifest(name, state.getManifest().predecessors());
             committed = new Committed(state);
+            if (withIndex) {
+                restoreCaches(state.getManifest());
+            }
+        }
+    }
+
+    private void restoreCaches(Manifest manifest) {
+        for (TableStore table : tables.getTables()) {
+            table.getVersion()
+                    .changes()
+                    .setStoredRowCount(table.getTracker().getTotals().uploadedRowCount());
+            RowCopy.adoptEarlierCopies(
+                    source.objects().getRowCopyFiles(),
+                    source.sourceId(),
+                    table.getId(),
+                    table.getVersion().groups(),
+                    table.getVersion().changes().getRowCopyDemand()::recordAdoptedCopy);
+        }
+        adoptAggregates(manifest);
+        minAggregateTimestamp = Math.max(minAggregateTimestamp, manifest.watermark());
+    }
+
+    private void adoptAggregates(Manifest manifest) {
+        if (manifest.aggregates() != null && manifest.watermark() >= minAggregateTimestamp) {
+            minAggregateTimestamp = Math.max(manifest.watermark(), manifest.watermark() + AGGREGATE_INTERVAL_MICROS);
+            AttachmentObject.restoreContent(source, manifest.aggregates());
         }
     }
 
@@ -331,6 +362,7 @@ public final class CheckpointCoordinator {
     private final class ManifestReadTask implements Task {
         private final ObjectName name;
         private final @Nullable Committed previous = committed;
+        private final boolean isFollower = role.getTermNumber() == 0;
         private @Nullable Committed result;
         private List<Listing.Entry> unreadableTables = List.of();
         private Iterator<Announcement.Upload> adoptions = Collections.emptyIterator();
@@ -344,6 +376,9 @@ public final class CheckpointCoordinator {
             CheckpointState state =
                     CheckpointState.readCheckpoint(source.objects(), name, previous == null ? null : previous.state);
             result = new Committed(state);
+            if (isFollower) {
+                adoptAggregates(state.getManifest());
+            }
             adoptions = state.listNeededObjects(tables).iterator();
             Set<Integer> deferredTableIds = state.getManifest().listDeferredTableIds();
             unreadableTables = state.getTables().stream()

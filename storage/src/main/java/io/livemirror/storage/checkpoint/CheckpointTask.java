@@ -39,6 +39,7 @@ final class CheckpointTask implements Task {
     private final CheckpointChain chain;
     private final DeferredChanges.Cut deferredCut;
     private final CommittedCheckpoints.@Nullable Predecessors predecessors;
+    private final AttachmentObject attachment;
     private @Nullable ObjectName name;
     private int installedCount;
     private boolean areSnapshotsClosed;
@@ -77,6 +78,7 @@ final class CheckpointTask implements Task {
                 .toList();
         emptyTables = tables.listEmptyTables();
         flushes = cuts.stream().flatMap(cut -> cut.flushes().stream()).toList();
+        attachment = new AttachmentObject(source);
     }
 
     ObjectName getName() {
@@ -108,7 +110,8 @@ final class CheckpointTask implements Task {
                         .toList(),
                 List.of(),
                 deferrals,
-                predecessors);
+                predecessors,
+                attachment.uploadContent(term));
         name = objects.uploadJson(manifest, manifest.chooseFormatVersion(), term, ObjectName.Kind.CHECKPOINT);
         // The first file has missed the deletions of all later uploads, which would make the install take milliseconds.
         flushes.forEach(FileWriteTask::copyNewDeletions);

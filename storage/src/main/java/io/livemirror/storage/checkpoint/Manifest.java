@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param listingObjects the {@link Listing}s that add up to the tables, oldest first
  * @param deferrals the tables that the listings call unreadable, but whose rows have not been discarded
  * @param predecessors is null below feature level 3
+ * @param aggregates an optional object, which its number keeps from being garbage until the next checkpoint
  * @param tables is what version 1 has instead of {@code listingObjects}
  */
 record Manifest(
@@ -36,7 +37,8 @@ record Manifest(
         List<Integer> droppedTableIds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Listing.Entry> tables,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Deferral> deferrals,
-        @JsonInclude(JsonInclude.Include.NON_NULL) CommittedCheckpoints.@Nullable Predecessors predecessors) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) CommittedCheckpoints.@Nullable Predecessors predecessors,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ObjectName aggregates) {
     Manifest {
         deferrals = Objects.requireNonNullElse(deferrals, List.of());
         listingObjects = Objects.requireNonNullElse(listingObjects, List.of());

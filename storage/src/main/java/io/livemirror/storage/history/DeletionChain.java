@@ -55,13 +55,6 @@ public final class DeletionChain extends HistoryLog {
         }
     }
 
-    /** Returns the rows of a range that were deleted in ({@code afterTimestamp}, {@code throughTimestamp}], except trimmed ones. */
-    public int[] listUntrimmedRows(long afterTimestamp, long throughTimestamp, int fromRow, int toRow) {
-        try (HistorySnapshot entries = openSnapshot()) {
-            return new RowCollector(fromRow, toRow).listRows(entries, afterTimestamp, throughTimestamp);
-        }
-    }
-
     /**
      * Drops entries at or below {@code timestamp}, and the sets that no pin needs.
      *
@@ -141,36 +134,6 @@ public final class DeletionChain extends HistoryLog {
             }
         }
         return List.copyOf(sets);
-    }
-
-    /** Lists the rows of a range, without a branch on the comparison, which would often be mispredicted. */
-    private static final class RowCollector implements HistorySnapshot.RangeConsumer {
-        private final int fromRow;
-        private final int toRow;
-        private int[] rowIndexes = {};
-        private int rowCount;
-
-        RowCollector(int fromRow, int toRow) {
-            this.fromRow = fromRow;
-            this.toRow = toRow;
-        }
-
-        int[] listRows(HistorySnapshot entries, long afterTimestamp, long throughTimestamp) {
-            rowIndexes = new int[entries.countNewerEntries(afterTimestamp)];
-            entries.forEachRange(afterTimestamp, throughTimestamp, this);
-            return rowCount == rowIndexes.length ? rowIndexes : Arrays.copyOf(rowIndexes, rowCount);
-        }
-
-        @Override
-        public void acceptRange(long[] entries, int fromIndex, int toIndex) {
-            int count = rowCount;
-            for (int index = fromIndex; index < toIndex; index++) {
-                int rowIndex = (int) entries[2 * index + 1];
-                rowIndexes[count] = rowIndex;
-                count += (~(rowIndex - fromRow) & (rowIndex - toRow)) >>> 31;
-            }
-            rowCount = count;
-        }
     }
 
     private static RoaringBitmap createRowSet(int[] rowIndexes) {

@@ -26,9 +26,6 @@ final class HistoryCollector {
     /** A removal copies a chunk of the row group list. */
     private static final int MAX_REMOVED_GROUP_COUNT = 32;
 
-    /** How far below the horizon chains are kept for cached aggregates, which read them faster than the table's log. */
-    private static final long MAX_CHAIN_RETENTION_MICROS = TimeUnit.SECONDS.toMicros(1);
-
     private final long horizon;
 
     /** History is trimmed up to the horizon, or a recent pin, whose entries would otherwise have to be collapsed. */
@@ -84,12 +81,10 @@ final class HistoryCollector {
         GroupTracker tracker = table.getTracker();
         long retainedTimestamp =
                 Math.min(chainTrimTimestamp, table.getVersion().changes().getRetainedTimestamp());
-        long trimTimestamp =
-                retainedTimestamp + MAX_CHAIN_RETENTION_MICROS >= horizon ? retainedTimestamp : chainTrimTimestamp;
         int dueCount = Math.min(dueGroupCount, tracker.getWatchedCount());
         int visitedCount = 0;
         for (; visitedCount < Math.min(dueCount, MAX_VISITED_GROUP_COUNT) && !isExhausted(); visitedCount++) {
-            collectGroup(table, tracker.removeWatchedGroup(), trimTimestamp);
+            collectGroup(table, tracker.removeWatchedGroup(), chainTrimTimestamp);
         }
         hasRemainingDeletions = tracker.getDeletions().trimEntries(retainedTimestamp, checkpointTimestamp);
         return dueCount - visitedCount;

@@ -252,7 +252,7 @@ public final class MaintenanceScheduler {
         if (entry.table.isClosed()) {
             return;
         }
-        expireRetention(entry.table.getVersion().changes(), nowNanos);
+        expireRetention(entry.table, nowNanos);
         entry.lastVisitNanos = nowNanos;
         entry.visitedNextRowId = entry.table.getNextRowId();
         HistoryCollector collector = new HistoryCollector(source, capturePinsForVisit());
@@ -285,18 +285,24 @@ public final class MaintenanceScheduler {
         return pins;
     }
 
-    private void expireRetention(RecentChanges changes, long nowNanos) {
+    private void expireRetention(TableStore table, long nowNanos) {
+        RecentChanges changes = table.getVersion().changes();
+        changes.setStoredRowCount(table.getTracker().getTotals().uploadedRowCount());
         Pressure pressure = source.budget().getPressure();
-        if (pressure.isAtLeast(Pressure.HIGH)) {
+        // Deletions can spill, and a replaced file takes little memory.
+        boolean isScanExpensive = changes.isScanExpensive();
+        if (pressure.isAtLeast(Pressure.HIGH) && !isScanExpensive) {
             changes.cancelRequests();
             return;
         }
         // Retained write buffers take their memory from the buffer pool, which a table with row copies already exceeds.
-        boolean hasRowCopies = changes.getRowCopyDemand().hasCopies();
-        long groupMicros = pressure == Pressure.LOW && !hasRowCopies ? MAX_RETENTION_MICROS : MAX_RETENTION_MICROS / 20;
+        long bufferMicros =
+                pressure == Pressure.LOW && !changes.getRowCopyDemand().hasCopies()
+                        ? MAX_RETENTION_MICROS
+                        : pressure.isAtLeast(Pressure.HIGH) ? 0 : MAX_RETENTION_MICROS / 20;
         long horizon = Math.max(source.snapshots().getHorizon(), Long.MIN_VALUE + MAX_RETENTION_MICROS);
         changes.expireRequests(
-                nowNanos, horizon - (hasRowCopies ? MAX_RETENTION_MICROS : groupMicros), horizon - groupMicros);
+                nowNanos, horizon - (isScanExpensive ? MAX_RETENTION_MICROS : bufferMicros), horizon - bufferMicros);
     }
 
     private void startHistorySpill(long nowNanos) {

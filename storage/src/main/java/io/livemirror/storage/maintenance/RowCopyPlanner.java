@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the files of one table that get a {@link RowCopy}. None does until a column that cached aggregates read has come from
- * the disk repeatedly, which shows that memory does not keep it. Then each file does that has read such a column from the disk.
+ * the disk repeatedly, which shows that memory does not keep it. Then each older file does that has read such a column from the disk.
  */
 final class RowCopyPlanner {
     private static final int MAX_VISITED_GROUP_COUNT = 256;
@@ -25,6 +25,9 @@ final class RowCopyPlanner {
 
     private static final int MAX_TASK_ROW_COUNT = 1 << 22;
     private static final double MIN_REPEATED_READ_FACTOR = 2;
+
+    /** Many of the newest rows change, so their blocks are cheaper to keep in memory than to read by row. */
+    private static final int RECENT_ROW_ID_COUNT = 1 << 21;
 
     private final SourceContext source;
     private final TableStore table;
@@ -59,7 +62,7 @@ final class RowCopyPlanner {
             cursor = (cursor + 1) % groups.getSize();
             RowGroup group = groups.getGroup(cursor);
             if (group.getData() instanceof FileData file) {
-                expireCopy(file, discardsCopies, nowNanos);
+                expireCopy(file, discardsCopies);
                 if (rowCount < MAX_TASK_ROW_COUNT && needsCopy(group, file, columnIds, demand)) {
                     demand.setHasCopies(true);
                     selected.add(group);
@@ -73,25 +76,24 @@ final class RowCopyPlanner {
         }
         return selected.isEmpty() || !diskSpace.hasRoomFor(DiskSpace.Use.TEMPORARY_FILES)
                 ? null
-                : new RowCopyTask(source, selected, List.copyOf(columnIds));
+                : new RowCopyTask(source, table.getId(), selected, List.copyOf(columnIds));
     }
 
-    private static void expireCopy(FileData file, boolean discardsCopy, long nowNanos) {
+    private static void expireCopy(FileData file, boolean discardsCopy) {
         RowCopy copy = file.findRowCopy();
         if (copy != null && (discardsCopy || copy.isDamaged())) {
             file.replaceRowCopy(null, List.of());
-        } else if (copy != null) {
-            copy.expireRecords(nowNanos);
         }
     }
 
-    private static boolean needsCopy(RowGroup group, FileData file, Set<Integer> columnIds, RowCopyDemand demand) {
+    private boolean needsCopy(RowGroup group, FileData file, Set<Integer> columnIds, RowCopyDemand demand) {
         if (group.isReserved()
                 || group.getLiveRowCount() == group.getStoredRowCount()
                 || file.getCopiedColumnIds().containsAll(columnIds)) {
             return false;
         }
         double readFactor = file.computeDiskReadFactor(columnIds);
-        return demand.hasCopies() ? readFactor > 0 : readFactor >= MIN_REPEATED_READ_FACTOR;
+        boolean isRecent = group.getEndRowId() > table.getNextRowId() - RECENT_ROW_ID_COUNT;
+        return (demand.hasCopies() && !isRecent) ? readFactor > 0 : readFactor >= MIN_REPEATED_READ_FACTOR;
     }
 }

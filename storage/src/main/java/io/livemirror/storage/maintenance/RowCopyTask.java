@@ -2,6 +2,7 @@ package io.livemirror.storage.maintenance;
 
 import io.livemirror.core.file.RecordLayout;
 import io.livemirror.storage.object.ObjectOutput;
+import io.livemirror.storage.object.RowCopyFiles;
 import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowCopy;
 import io.livemirror.storage.rowgroup.RowGroup;
@@ -11,23 +12,25 @@ import java.io.IOException;
 import java.util.List;
 
 /** Gives each of some files a {@link RowCopy} of {@code columnIds}. A copy changes no answer, so each is used as soon as it is written. */
-record RowCopyTask(SourceContext context, List<RowGroup> groups, List<Integer> columnIds) implements Task {
+record RowCopyTask(SourceContext context, int tableId, List<RowGroup> groups, List<Integer> columnIds) implements Task {
     @Override
     public void prepare() throws IOException {
         for (RowGroup group : groups) {
             try (RowReader reference = group.tryOpenData()) {
                 if (reference != null && group.getData() instanceof FileData file) {
                     RecordLayout layout = file.tryCreateRecordLayout(columnIds);
-                    file.replaceRowCopy(layout == null ? null : writeCopy(layout), columnIds);
+                    file.replaceRowCopy(layout == null ? null : writeCopy(group, layout), columnIds);
                 }
             }
         }
     }
 
-    private RowCopy writeCopy(RecordLayout layout) throws IOException {
-        try (ObjectOutput output = context.objects().createOutput()) {
+    private RowCopy writeCopy(RowGroup group, RecordLayout layout) throws IOException {
+        RowCopyFiles files = context.objects().getRowCopyFiles();
+        try (ObjectOutput output =
+                files.createOutput(RowCopy.formatKey(context.sourceId(), tableId, group), columnIds)) {
             layout.writePages(output);
-            return new RowCopy(layout, output.openLocalFile(), context.budget());
+            return new RowCopy(() -> layout, output.openLocalFile(), files);
         }
     }
 

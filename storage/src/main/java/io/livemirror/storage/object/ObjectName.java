@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The name of a source's object, {@code TERM-NUMBER.KIND}. Names are never reused, and sort by when they were taken. */
 public record ObjectName(long uploadTerm, long number, Kind kind) implements Comparable<ObjectName> {
-    private static final Pattern PATTERN =
-            Pattern.compile("(\\d+)-(\\d+)\\.(flush|rewrite|pack|listing|index|deletions|checkpoint|position|changes)");
+    private static final Pattern PATTERN = Pattern.compile(
+            "(\\d+)-(\\d+)\\.(flush|rewrite|pack|listing|index|deletions|checkpoint|position|changes|aggregates)");
     private static final Comparator<ObjectName> ORDER =
             Comparator.comparingLong(ObjectName::uploadTerm).thenComparingLong(ObjectName::number);
 
@@ -31,7 +31,9 @@ public record ObjectName(long uploadTerm, long number, Kind kind) implements Com
         /** Changes to the tables, files and runs of a chain of checkpoints. */
         LISTING,
         /** Changes of tables that the uploader could not read, and so could not apply. */
-        CHANGES
+        CHANGES,
+        /** The cached aggregates at the cut of a checkpoint, which is complete without them. */
+        AGGREGATES
     }
 
     /** Returns the name that {@code text} spells, or null if it is not a name. */

@@ -23,7 +23,7 @@ public final class ObjectVerifier {
         }
         switch (name.kind()) {
             case FLUSH, REWRITE -> DataFile.open(new CheckedFile(content, key)).verifyChecksums();
-            case INDEX, DELETIONS, CHECKPOINT, POSITION, PACK, LISTING, CHANGES ->
+            case INDEX, DELETIONS, CHECKPOINT, POSITION, PACK, LISTING, CHANGES, AGGREGATES ->
                 ObjectEnvelope.verifyPayload(new CheckedFile(content, key));
         }
     }

@@ -21,16 +21,21 @@ public final class SpillDirectory implements AutoCloseable {
     private final DiskSpace diskSpace;
     private final AtomicLong nextFileNumber = new AtomicLong();
     private final Deque<MemorySegment> freeBuffers = new ArrayDeque<>();
+    private final RowCopyFiles rowCopyFiles;
     private boolean isClosed;
 
-    /** Deletes what an earlier process left in {@code directory}. Outputs above {@code bufferBytes} use a file. */
+    /** Deletes what an earlier process left in {@code directory}, except row copies. Outputs above {@code bufferBytes} use a file. */
     public SpillDirectory(Disk disk, Path directory, long bufferBytes) throws IOException {
         this.disk = disk;
         this.directory = directory;
         this.bufferBytes = bufferBytes;
-        disk.deleteRecursively(directory);
         disk.createDirectories(directory);
+        rowCopyFiles = new RowCopyFiles(this, disk, directory);
         diskSpace = disk.measureSpace(directory);
+    }
+
+    public RowCopyFiles getRowCopyFiles() {
+        return rowCopyFiles;
     }
 
     DiskSpace getDiskSpace() {

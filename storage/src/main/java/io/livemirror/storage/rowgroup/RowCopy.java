@@ -3,18 +3,19 @@ package io.livemirror.storage.rowgroup;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.core.file.RecordLayout;
-import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.LocalRange;
 import io.livemirror.core.io.ReadBatch;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.storage.RowGroupReader;
-import io.livemirror.storage.memory.MemoryBudget;
+import io.livemirror.storage.object.RowCopyFiles;
+import io.livemirror.storage.snapshot.RowGroupList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,75 +26,100 @@ public final class RowCopy implements AutoCloseable {
     private static final ThreadLocal<MemorySegment> PAGE_BUFFERS =
             ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(RecordLayout.PAGE_BYTES));
 
-    private final RecordLayout layout;
+    private final Supplier<@Nullable RecordLayout> layoutFactory;
     private final ReadableFile file;
-    private final RecordCache cache;
+    private final RowCopyFiles files;
+    private volatile @Nullable RecordLayout cachedLayout;
     private volatile boolean isDamaged;
 
-    /** Takes over {@code file}, which has the pages of {@code layout}. */
-    public RowCopy(RecordLayout layout, ReadableFile file, MemoryBudget budget) {
-        this.layout = layout;
+    /** Takes over {@code file}. Its layout reads the data file's directories, so it is created on first use. */
+    public RowCopy(Supplier<@Nullable RecordLayout> layoutFactory, ReadableFile file, RowCopyFiles files) {
+        this.layoutFactory = layoutFactory;
         this.file = file;
-        cache = new RecordCache(layout.getRecordBytes(), budget);
+        this.files = files;
+    }
+
+    /** Returns the key of a row group's copy in {@link RowCopyFiles}. */
+    public static String formatKey(int sourceId, int tableId, RowGroup group) {
+        return sourceId + "-" + tableId + "-" + group.getFirstRowId() + "-"
+                + group.getData().getByteSize();
+    }
+
+    /** Gives restored row groups the copies of an earlier process, and passes the columns of each to {@code listener}. */
+    public static void adoptEarlierCopies(
+            RowCopyFiles files, int sourceId, int tableId, RowGroupList groups, Consumer<List<Integer>> listener) {
+        for (RowGroup group : groups.listGroups()) {
+            if (group.getData() instanceof FileData data) {
+                files.adoptFile(formatKey(sourceId, tableId, group), (file, columnIds) -> {
+                    data.replaceRowCopy(
+                            new RowCopy(() -> data.tryCreateRecordLayout(columnIds), file, files), columnIds);
+                    listener.accept(columnIds);
+                });
+            }
+        }
     }
 
     public boolean isDamaged() {
         return isDamaged;
     }
 
-    /** Adds the reads that bring the ascending {@code rowIndexes} into memory to {@code batch}. */
-    public void requestRows(int[] rowIndexes, ReadBatch batch) {
-        if (cache.hasRoom()) {
-            requestRecords(rowIndexes, null, new BitSet(), batch);
+    /** Adds the reads of the ascending {@code rowIndexes} to {@code batch}. The result is usable once those have run. */
+    public @Nullable Records requestRecords(int[] rowIndexes, ReadBatch batch) {
+        RecordLayout layout = cachedLayout == null ? layoutFactory.get() : cachedLayout;
+        cachedLayout = layout;
+        if (layout == null) {
+            isDamaged = true;
+            return null;
         }
-    }
-
-    /** Returns a view of {@code reader} that gathers the ascending {@code rowIndexes} from this copy. It need not be closed. */
-    public RowGroupReader overlayRows(RowGroupReader reader, int[] rowIndexes) {
-        byte[] records = new byte[rowIndexes.length * layout.getRecordBytes() + Long.BYTES];
-        BitSet missingIndexes = new BitSet();
-        ReadBatch batch = new ReadBatch();
-        requestRecords(rowIndexes, records, missingIndexes, batch);
-        if (batch.getReadCount() > 0) {
-            IoClass.runBlocking(batch::runReads);
-        }
-        isDamaged |= !missingIndexes.isEmpty();
-        return missingIndexes.isEmpty() ? new OverlaidReader(reader, layout, rowIndexes, records) : reader;
-    }
-
-    /** Copies the records to {@code target}, if there is one. {@code missingIndexes} has those that have yet to be read. */
-    private void requestRecords(int[] rowIndexes, byte @Nullable [] target, BitSet missingIndexes, ReadBatch batch) {
-        int recordBytes = layout.getRecordBytes();
+        Records records = new Records(layout, rowIndexes);
         for (int index = 0; index < rowIndexes.length; ) {
             int from = index++;
-            if (target == null
-                    ? cache.containsRecord(rowIndexes[from])
-                    : cache.tryCopyRecord(rowIndexes[from], target, from * recordBytes)) {
-                continue;
-            }
             long position = layout.getPagePosition(rowIndexes[from]);
             while (index < rowIndexes.length && layout.getPagePosition(rowIndexes[index]) == position) {
                 index++;
             }
             int to = index;
-            missingIndexes.set(from, to);
-            requestPage(position, batch, page -> {
-                if (layout.isPageValid(position, page)) {
-                    copyRecords(page, rowIndexes, from, to, target);
-                    missingIndexes.clear(from, to);
-                }
-            });
+            requestPage(position, batch, page -> records.copyFromPage(position, page, from, to));
         }
+        return records;
     }
 
-    private void copyRecords(MemorySegment page, int[] rowIndexes, int from, int to, byte @Nullable [] target) {
-        int recordBytes = layout.getRecordBytes();
-        for (int index = from; index < to; index++) {
-            int offset = layout.getRecordOffset(rowIndexes[index]);
-            cache.putRecord(rowIndexes[index], page, offset);
-            if (target != null) {
-                MemorySegment.copy(page, Layouts.BYTE, offset, target, index * recordBytes, recordBytes);
+    /** The records of some rows. For one thread. */
+    public final class Records {
+        private final RecordLayout recordLayout;
+        private final int[] rowIndexes;
+        private final byte[] bytes;
+        private int copiedCount;
+
+        private Records(RecordLayout recordLayout, int[] rowIndexes) {
+            this.recordLayout = recordLayout;
+            this.rowIndexes = rowIndexes;
+            bytes = new byte[rowIndexes.length * recordLayout.getRecordBytes() + Long.BYTES];
+        }
+
+        private void copyFromPage(long position, MemorySegment page, int from, int to) {
+            if (recordLayout.isPageValid(position, page)) {
+                int recordBytes = recordLayout.getRecordBytes();
+                for (int index = from; index < to; index++) {
+                    MemorySegment.copy(
+                            page,
+                            Layouts.BYTE,
+                            recordLayout.getRecordOffset(rowIndexes[index]),
+                            bytes,
+                            index * recordBytes,
+                            recordBytes);
+                }
+                copiedCount += to - from;
             }
+        }
+
+        /** Returns a view of {@code reader} that gathers the rows from these records. It need not be closed. */
+        public RowGroupReader overlayReader(RowGroupReader reader) {
+            if (copiedCount < rowIndexes.length) {
+                isDamaged = true;
+                return reader;
+            }
+            return new OverlaidReader(reader, recordLayout, rowIndexes, bytes);
         }
     }
 
@@ -112,14 +138,9 @@ public final class RowCopy implements AutoCloseable {
         }
     }
 
-    public void expireRecords(long nowNanos) {
-        cache.expireRecords(nowNanos);
-    }
-
     @Override
     public void close() {
-        cache.close();
-        file.close();
+        files.releaseFile(file);
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.

@@ -1,6 +1,5 @@
 package io.livemirror.storage.snapshot;
 
-import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.ReadBatch;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.storage.RowGroupReader;
@@ -11,23 +10,16 @@ import io.livemirror.storage.rowgroup.Bitmaps;
 import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowCopy;
 import io.livemirror.storage.rowgroup.RowGroup;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.locks.Lock;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A table's version at a pin. {@code currentVersion} supplies the rows that are newer than it. */
 final class PinnedHistory implements TableHistory {
-    /** The first scans of a larger table can wait for each other for longer than the usual retention. */
-    private static final long MIN_LARGE_TABLE_ID_COUNT = 1 << 24;
-
-    /** Another query may load its rows after this many reads. */
-    private static final int MAX_LOCKED_READ_COUNT = 512;
+    /** The reads of row copies that are collected, from any number of row groups, before they run together. */
+    private static final int MAX_BATCHED_READ_COUNT = 2048;
 
     private final Pin pin;
     private final TableVersion table;
@@ -87,6 +79,16 @@ final class PinnedHistory implements TableHistory {
     }
 
     @Override
+    public long estimateStoredRowCount() {
+        return Math.min(endRowId - getFloorRowId(), table.changes().getStoredRowCount());
+    }
+
+    @Override
+    public boolean isScanExpensive() {
+        return table.changes().isScanExpensive();
+    }
+
+    @Override
     public boolean isVisible(long rowId) {
         RowGroup group = table.groups().findGroup(rowId);
         int rowIndex =
@@ -108,56 +110,87 @@ final class PinnedHistory implements TableHistory {
 
     @Override
     public boolean tryVisitRows(long[] ascendingRowIds, RowVisitor visitor) {
-        for (int position = 0; position < ascendingRowIds.length; ) {
-            int count =
-                    visitGroup(table.groups().findGroup(ascendingRowIds[position]), ascendingRowIds, position, visitor);
-            if (count == 0) {
-                count = visitUnpinnedGroup(ascendingRowIds, position, visitor);
+        List<GroupRows> pending = new ArrayList<>();
+        ReadBatch reads = new ReadBatch();
+        try {
+            int position = 0;
+            while (position < ascendingRowIds.length) {
+                GroupRows rows = tryOpenRows(ascendingRowIds, position, reads);
+                if (rows == null) {
+                    break;
+                }
+                pending.add(rows);
+                position += rows.rowIndexes.length;
+                if ((reads.getReadCount() == 0 || reads.getReadCount() >= MAX_BATCHED_READ_COUNT)
+                        && !visitPendingRows(pending, reads, visitor)) {
+                    return false;
+                }
             }
-            if (count <= 0) {
-                return false;
+            return visitPendingRows(pending, reads, visitor) && position == ascendingRowIds.length;
+        } finally {
+            pending.forEach(rows -> rows.reader.close());
+        }
+    }
+
+    /** Some rows of one row group, and the records of its row copy that have been requested for them. */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    private record GroupRows(RowGroupReader reader, int[] rowIndexes, RowCopy.@Nullable Records records) {}
+
+    private static boolean visitPendingRows(List<GroupRows> pending, ReadBatch reads, RowVisitor visitor) {
+        if (reads.getReadCount() > 0) {
+            ThreadBudget.checkCancellation();
+            // A query keeps its slot, because others wait for these rows and getting one again can take seconds.
+            reads.runReads();
+        }
+        while (!pending.isEmpty()) {
+            GroupRows rows = pending.removeFirst();
+            try (RowGroupReader reader = rows.reader) {
+                if (!visitor.visitRows(
+                        rows.records == null ? reader : rows.records.overlayReader(reader), rows.rowIndexes)) {
+                    return false;
+                }
             }
-            position += count;
         }
         return true;
     }
 
-    @Override
-    public int[] listRecentlyDeletedRows(Span span, long afterTimestamp) {
-        return ((PinnedRowGroup) span.view())
-                .group()
-                .getChain()
-                .listUntrimmedRows(afterTimestamp, pin.getTimestamp(), span.fromRow(), span.toRow());
-    }
-
-    private int visitUnpinnedGroup(long[] rowIds, int position, RowVisitor visitor) {
+    /** Opens the rows from {@code position} that one row group has, or returns null if none has the first. */
+    private @Nullable GroupRows tryOpenRows(long[] rowIds, int position, ReadBatch reads) {
+        GroupRows rows = tryOpenRows(table.groups().findGroup(rowIds[position]), rowIds, position, reads);
+        if (rows != null) {
+            return rows;
+        }
         for (RowGroup replaced : table.changes().findReplacedGroups(rowIds[position])) {
-            int count = visitGroup(replaced, rowIds, position, visitor);
-            if (count != 0) {
-                return count;
+            rows = tryOpenRows(replaced, rowIds, position, reads);
+            if (rows != null) {
+                return rows;
             }
         }
         TableVersion current = currentVersion.get();
         return current == null
-                ? 0
-                : visitGroup(current.groups().findGroup(rowIds[position]), rowIds, position, visitor);
+                ? null
+                : tryOpenRows(current.groups().findGroup(rowIds[position]), rowIds, position, reads);
     }
 
-    /** Visits the rows from {@code position} until {@code group} lacks one. Returns their number, or -1 to stop. */
-    private static int visitGroup(@Nullable RowGroup group, long[] rowIds, int position, RowVisitor visitor) {
+    private static @Nullable GroupRows tryOpenRows(
+            @Nullable RowGroup group, long[] rowIds, int position, ReadBatch reads) {
         // The open reader also keeps the row ids readable.
-        try (RowGroupReader reader = group == null ? null : group.tryOpenData()) {
-            if (group == null || reader == null) {
-                return 0;
-            }
+        RowGroupReader reader = group == null ? null : group.tryOpenData();
+        if (group == null || reader == null) {
+            return null;
+        }
+        GroupRows rows = null;
+        try {
             int[] rowIndexes = findRowIndexes(group, rowIds, position);
-            if (rowIndexes.length == 0) {
-                return 0;
-            }
             RowCopy copy = findRowCopy(group);
-            return visitor.visitRows(copy == null ? reader : copy.overlayRows(reader, rowIndexes), rowIndexes)
-                    ? rowIndexes.length
-                    : -1;
+            if (rowIndexes.length > 0) {
+                rows = new GroupRows(reader, rowIndexes, copy == null ? null : copy.requestRecords(rowIndexes, reads));
+            }
+            return rows;
+        } finally {
+            if (rows == null) {
+                reader.close();
+            }
         }
     }
 
@@ -183,47 +216,7 @@ final class PinnedHistory implements TableHistory {
     }
 
     @Override
-    public boolean hasRowCopies() {
-        return table.changes().getRowCopyDemand().hasCopies();
-    }
-
-    @Override
-    public void prefetchRows(long[] ascendingRowIds) {
-        Queue<Consumer<ReadBatch>> requests = pin.readFiles(() -> listRowRequests(ascendingRowIds));
-        Lock lock = table.changes().getRowCopyDemand().loadLock;
-        while (!requests.isEmpty()) {
-            ThreadBudget.checkCancellation();
-            IoClass.runBlocking(() -> {
-                ReadBatch batch = new ReadBatch();
-                lock.lock();
-                try {
-                    while (!requests.isEmpty() && batch.getReadCount() < MAX_LOCKED_READ_COUNT) {
-                        requests.remove().accept(batch);
-                    }
-                    batch.runReads();
-                } finally {
-                    lock.unlock();
-                }
-            });
-        }
-    }
-
-    private Queue<Consumer<ReadBatch>> listRowRequests(long[] rowIds) {
-        Queue<Consumer<ReadBatch>> requests = new ArrayDeque<>();
-        for (int position = 0; position < rowIds.length; ) {
-            RowGroup group = table.groups().findGroup(rowIds[position]);
-            RowCopy copy = group == null ? null : findRowCopy(group);
-            if (group != null && copy != null) {
-                int[] rowIndexes = findRowIndexes(group, rowIds, position);
-                requests.add(batch -> copy.requestRows(rowIndexes, batch));
-            }
-            position = Math.max(position + 1, group == null ? 0 : findGroupEnd(group, rowIds, position));
-        }
-        return requests;
-    }
-
-    @Override
     public void requestRetention(Object owner, long timestamp) {
-        table.changes().requestRetention(owner, timestamp, endRowId - getFloorRowId() >= MIN_LARGE_TABLE_ID_COUNT);
+        table.changes().requestRetention(owner, timestamp);
     }
 }

@@ -1,6 +1,7 @@
 package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.history.DeletionLog;
+import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowReader;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ public final class RecentChanges {
     /** A scan of a table that is not in memory takes far longer, and so does the wait behind other scans. */
     private static final long COLD_DELETION_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final long MIN_LARGE_TABLE_ROW_COUNT = 1 << 24;
     private static final int MAX_REPLACED_GROUP_COUNT = 256;
 
     private final long id = NEXT_ID.getAndIncrement();
@@ -31,6 +33,7 @@ public final class RecentChanges {
     private final List<ReplacedGroup> replacedGroups = new CopyOnWriteArrayList<>();
 
     private final RowCopyDemand rowCopyDemand = new RowCopyDemand();
+    private volatile long storedRowCount;
     private long minRetainedTimestamp = Long.MIN_VALUE;
 
     private static final class Request {
@@ -63,11 +66,23 @@ public final class RecentChanges {
         return rowCopyDemand;
     }
 
-    void requestRetention(Object owner, long timestamp, boolean isLargeTable) {
-        long durationNanos = isLargeTable ? COLD_DELETION_RETENTION_NANOS / 2 : RETENTION_NANOS;
+    /** Takes the number of rows in the table's uploaded files. */
+    public void setStoredRowCount(long rowCount) {
+        storedRowCount = rowCount;
+    }
+
+    long getStoredRowCount() {
+        return storedRowCount;
+    }
+
+    /** Returns whether scanning the table again costs far more than keeping its deletions and replaced files for a while. */
+    public boolean isScanExpensive() {
+        return rowCopyDemand.hasCopies() || getStoredRowCount() >= MIN_LARGE_TABLE_ROW_COUNT;
+    }
+
+    void requestRetention(Object owner, long timestamp) {
         requestsByOwner.put(
-                owner,
-                new Request(timestamp, rowCopyDemand.hasCopies() ? COLD_DELETION_RETENTION_NANOS : durationNanos));
+                owner, new Request(timestamp, isScanExpensive() ? COLD_DELETION_RETENTION_NANOS : RETENTION_NANOS));
     }
 
     /** Returns the kept row groups whose range has {@code rowId}, oldest first. */
@@ -100,10 +115,10 @@ public final class RecentChanges {
     }
 
     /**
-     * Frees the row groups that no request of the last seconds needs. A request keeps deletions from {@code minTimestamp}
-     * at most, and row groups from {@code minGroupTimestamp}.
+     * Frees the row groups that no request of the last seconds needs. A request keeps deletions and files from {@code minTimestamp}
+     * at most, and write buffers from {@code minBufferTimestamp}.
      */
-    public void expireRequests(long nowNanos, long minTimestamp, long minGroupTimestamp) {
+    public void expireRequests(long nowNanos, long minTimestamp, long minBufferTimestamp) {
         minRetainedTimestamp = minTimestamp;
 
         long groupTimestamp = Long.MAX_VALUE;
@@ -121,17 +136,20 @@ public final class RecentChanges {
             }
         }
         expiredRequests.forEach(requestsByOwner::remove);
-        freeGroups(Math.max(groupTimestamp, minGroupTimestamp));
+        freeGroups(getRetainedTimestamp(), Math.max(groupTimestamp, minBufferTimestamp));
     }
 
     public void cancelRequests() {
         requestsByOwner.clear();
-        freeGroups(Long.MAX_VALUE);
+        freeGroups(Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
-    private void freeGroups(long retainedTimestamp) {
-        while (hasReplacedGroups() && replacedGroups.getFirst().horizon <= retainedTimestamp) {
-            replacedGroups.removeFirst().reference.close();
+    private void freeGroups(long fileTimestamp, long bufferTimestamp) {
+        for (ReplacedGroup replaced : List.copyOf(replacedGroups)) {
+            if (replaced.horizon <= (replaced.group.getData() instanceof FileData ? fileTimestamp : bufferTimestamp)) {
+                replacedGroups.remove(replaced);
+                replaced.reference.close();
+            }
         }
     }
 }

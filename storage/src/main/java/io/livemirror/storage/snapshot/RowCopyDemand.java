@@ -22,7 +22,17 @@ public final class RowCopyDemand {
     private volatile boolean hasCopies;
 
     void requestColumns(List<Integer> columnIds) {
-        requestedColumnIds.addAll(columnIds);
+        // A negative id names a column that is not stored.
+        for (Integer columnId : columnIds) {
+            if (columnId >= 0) {
+                requestedColumnIds.add(columnId);
+            }
+        }
+    }
+
+    public void recordAdoptedCopy(List<Integer> columnIds) {
+        requestColumns(columnIds);
+        hasCopies = true;
     }
 
     /** Returns a view of the ids that have been requested lately. For the replay thread. */

@@ -1,6 +1,7 @@
 package io.livemirror.storage.table;
 
 import io.livemirror.core.time.Clock;
+import io.livemirror.storage.CheckpointAttachments;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.object.SourceObjects;
@@ -21,4 +22,5 @@ public record SourceContext(
         SourceObjects objects,
         SnapshotRegistry snapshots,
         AtomicBoolean hasFeatureLevel2,
-        AtomicBoolean hasFeatureLevel3) {}
+        AtomicBoolean hasFeatureLevel3,
+        CheckpointAttachments attachments) {}

@@ -66,8 +66,12 @@ class SpilledHistoryTest {
             long[] words = new long[ROW_COUNT / 2 / Long.SIZE];
             chain.undoDeletions(timestamp, ROW_COUNT / 4, ROW_COUNT / 2, words);
             assertThat(BitSet.valueOf(words)).isEqualTo(expectedRows.get(ROW_COUNT / 4, 3 * ROW_COUNT / 4));
-            assertThat(chain.listUntrimmedRows(timestamp, Long.MAX_VALUE, 0, ROW_COUNT))
-                    .hasSize(expectedCount);
+            try (HistorySnapshot entries = chain.openSnapshot()) {
+                BitSet listedRows = new BitSet();
+                entries.forEachEntry(timestamp, Long.MAX_VALUE, (_, rowIndex) -> listedRows.set((int) rowIndex));
+                assertThat(listedRows).isEqualTo(expectedRows);
+                assertThat(entries.countNewerEntries(timestamp)).isEqualTo(expectedCount);
+            }
         }
     }
 
