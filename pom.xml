@@ -33,6 +33,7 @@
     <module>pgwire</module>
     <module>server</module>
     <module>connector-postgres</module>
+    <module>connector-mysql</module>
     <module>workload</module>
     <module>connector-trino</module>
     <module>distribution</module>

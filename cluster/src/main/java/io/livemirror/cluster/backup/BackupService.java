@@ -40,7 +40,7 @@ public final class BackupService implements AutoCloseable {
     public static final int CHUNK_BYTES = 1 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
-    private static final List<String> SMALL_OBJECT_PREFIXES = List.of("postgres/", "secrets/");
+    private static final List<String> SMALL_OBJECT_PREFIXES = List.of("postgres/", "mysql/", "kafka/", "secrets/");
     private static final Duration HORIZON_HOLD = Duration.ofSeconds(15);
     /** How long a backup looks for a cut at which every table is valid. */
     private static final Duration VALID_SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);

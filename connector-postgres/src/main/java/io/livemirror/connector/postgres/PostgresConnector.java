@@ -6,8 +6,6 @@ import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.catalog.SourceOrigin;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.connector.ConnectorServices;
-import io.livemirror.cluster.connector.SourceConnector;
-import io.livemirror.cluster.connector.SourceFollower;
 import io.livemirror.cluster.query.QueryRequest;
 import io.livemirror.connector.postgres.schema.TextColumnMigration;
 import io.livemirror.connector.postgres.session.FinishedTextMigration;
@@ -24,12 +22,10 @@ import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
 import io.livemirror.connector.postgres.source.SourceServer.Purpose;
 import io.livemirror.connector.postgres.source.UnpublishedTables;
+import io.livemirror.connector.runtime.RuntimeConnector;
 import io.livemirror.connector.runtime.schema.MappingState;
 import io.livemirror.connector.runtime.schema.MappingStore;
 import io.livemirror.connector.runtime.schema.TableMapping;
-import io.livemirror.connector.runtime.session.ConnectorContext;
-import io.livemirror.connector.runtime.session.MirrorReader;
-import io.livemirror.connector.runtime.session.SessionRunner;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -43,16 +39,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Serves the DDL of sources FROM POSTGRES, and starts their followers. A source's subscription is a replication slot. */
-final class PostgresConnector implements SourceConnector {
-    private final ConnectorServices services;
+final class PostgresConnector extends RuntimeConnector {
     private final CatalogService catalogs;
-    private final MirrorReader mirror;
     private final FinishedTextMigration textMigration;
 
     PostgresConnector(ConnectorServices services) {
-        this.services = services;
+        super(services);
         catalogs = services.catalogs();
-        mirror = new MirrorReader(services.queries(), catalogs);
         textMigration = new FinishedTextMigration(services, mirror, PostgresConnectorFactory.NAME);
     }
 
@@ -77,11 +70,7 @@ final class PostgresConnector implements SourceConnector {
         String publicationName = PostgresSourceOptions.parse(options).publicationName();
         SourceServer server = new SourceServer(url);
         SourceChecker.Report report = SourceChecker.checkServer(server, List.of(publicationName), options);
-        if (!report.problems().isEmpty()) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "source \"" + sourceName + "\" cannot be mirrored:\n" + String.join("\n", report.problems()));
-        }
+        requireNoProblems(sourceName, report.problems());
         report.warnings().forEach(warnings);
         findReferenceTables(server, report).forEach(warnings);
         return report.tables().stream().map(PublishedTable::createSchema).toList();
@@ -135,8 +124,7 @@ final class PostgresConnector implements SourceConnector {
         SessionConnections connections = new SessionConnections(server);
         try (SourceConnection control = connections.connect(Purpose.CONTROL);
                 SourceConnection replication = connections.connect(Purpose.REPLICATION)) {
-            MappingState state =
-                    ServerIdentity.createStore(services.objectStore(), sourceId).findNewestState();
+            MappingState state = findNewestState(sourceId);
             if (state != null
                     && !origin.isPaused(catalogs.getCatalog())
                     && ServerIdentity.fromState(state).slotGeneration() == origin.generation()) {
@@ -145,8 +133,6 @@ final class PostgresConnector implements SourceConnector {
             }
         } catch (SQLException exception) {
             throw server.convertFailure(exception);
-        } catch (IOException exception) {
-            throw new LivemirrorException(SqlState.IO_ERROR, "cannot read the source's state: " + exception, exception);
         }
     }
 
@@ -165,8 +151,7 @@ final class PostgresConnector implements SourceConnector {
     public Set<String> readUnpublishedNames(int sourceId, SourceOrigin origin) {
         SourceServer server = getServer(origin);
         try (SourceConnection connection = server.connect(Purpose.CONTROL)) {
-            MappingState state =
-                    ServerIdentity.createStore(services.objectStore(), sourceId).findNewestState();
+            MappingState state = findNewestState(sourceId);
             return UnpublishedTables.readAllNames(
                     connection,
                     state == null
@@ -176,8 +161,6 @@ final class PostgresConnector implements SourceConnector {
                                     .toList());
         } catch (SQLException exception) {
             throw server.convertFailure(exception);
-        } catch (IOException exception) {
-            throw new LivemirrorException(SqlState.IO_ERROR, "cannot read the source's state: " + exception, exception);
         }
     }
 
@@ -226,21 +209,16 @@ final class PostgresConnector implements SourceConnector {
     }
 
     @Override
-    public SourceFollower followSource(int sourceId, String sourceName, SourceOrigin origin) {
-        return new SessionRunner(sourceId, sourceName, () -> {
-            PostgresSourceOptions options = PostgresSourceOptions.parse(origin.options());
-            return new ConnectorContext(
-                    sourceId,
-                    sourceName,
-                    origin.generation(),
-                    options.common(),
-                    new PostgresDatabase(getServer(origin), options.publicationName(), getSlot(sourceId, origin)),
-                    catalogs,
-                    services.log(),
-                    mirror,
-                    ServerIdentity.createStore(services.objectStore(), sourceId),
-                    services.spoolDirectory());
-        });
+    protected PostgresDatabase createDatabase(int sourceId, SourceOrigin origin) {
+        return new PostgresDatabase(
+                getServer(origin),
+                PostgresSourceOptions.parse(origin.options()).publicationName(),
+                getSlot(sourceId, origin));
+    }
+
+    @Override
+    protected MappingStore createStore(int sourceId) {
+        return ServerIdentity.createStore(services.objectStore(), sourceId);
     }
 
     private SourceServer getServer(SourceOrigin origin) {

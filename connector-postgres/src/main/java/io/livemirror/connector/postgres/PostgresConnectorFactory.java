@@ -12,6 +12,7 @@ import io.livemirror.connector.postgres.source.SourceChecker;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
 import io.livemirror.connector.postgres.source.UnpublishedTables;
+import io.livemirror.connector.runtime.compare.TableComparer;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.definition.ddl.SourceStatements;
@@ -92,22 +93,17 @@ public final class PostgresConnectorFactory implements ConnectorFactory {
                 isEqual = false;
             }
         }
-        for (PublishedTable table : tables) {
-            String verdict;
-            try (SourceConnection source = connections.connect(SourceServer.Purpose.BULK);
-                    LockWatchdog _ = LockWatchdog.start(connections, source, COMPARISON_LOCK_KEY)) {
-                SourceComparer.Result result =
-                        new SourceComparer(source, new SourceConnection(mirror), sourceName).compareTable(table);
-                verdict = result == null ? "not mirrored" : formatResult(result);
-                isEqual &= result == null || result.differentBucketCount() == 0;
-            } catch (SQLException exception) {
-                new SourceConnection(mirror).execute("ROLLBACK");
-                verdict = "not compared: " + exception.getMessage();
-                isEqual = false;
-            }
-            results.accept(table.schemaName() + "." + table.name() + ": " + verdict);
-        }
-        return isEqual;
+        TableComparer comparer = new TableComparer(mirror, sourceName);
+        return comparer.compareTables(
+                        tables,
+                        table -> {
+                            try (SourceConnection source = connections.connect(SourceServer.Purpose.BULK);
+                                    LockWatchdog _ = LockWatchdog.start(connections, source, COMPARISON_LOCK_KEY)) {
+                                return comparer.compareTable(table, new ComparedPostgresTable(source, table));
+                            }
+                        },
+                        results)
+                && isEqual;
     }
 
     /** Returns the names of the mirrored tables that the source must publish if it has them. */
@@ -146,19 +142,5 @@ public final class PostgresConnectorFactory implements ConnectorFactory {
             }
         }
         return List.of();
-    }
-
-    private static String formatResult(SourceComparer.Result result) {
-        String verdict = result.differentBucketCount() == 0
-                ? "equal"
-                : "%d of %d key buckets differ".formatted(result.differentBucketCount(), SourceComparer.BUCKET_COUNT);
-        return "%s; %d rows in the source, %d in the mirror%s"
-                .formatted(
-                        verdict,
-                        result.sourceRowCount(),
-                        result.mirrorRowCount(),
-                        result.skippedColumnNames().isEmpty()
-                                ? ""
-                                : "; the mirror lacks the columns " + result.skippedColumnNames());
     }
 }

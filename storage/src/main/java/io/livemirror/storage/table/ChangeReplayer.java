@@ -193,7 +193,10 @@ final class ChangeReplayer {
             long timestamp = timestamps[changes.transactionIndexes()[changeIndex]];
             byte operation = changes.operations()[changeIndex];
             if (operation == Operation.DELETE) {
-                anomalyCount += deleteKey(oldKeyProbeIndex, timestamp) ? 0 : 1;
+                // A load can replay changes that its copied rows already have.
+                boolean isExpected = deleteKey(oldKeyProbeIndex, timestamp)
+                        || table.getCurrentEpoch().loading();
+                anomalyCount += isExpected ? 0 : 1;
             } else if (operation == Operation.UPDATE_KEY) {
                 applyKeyUpdate(oldKeyProbeIndex, rowOffset, timestamp);
             } else {

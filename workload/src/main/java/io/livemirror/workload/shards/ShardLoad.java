@@ -1,10 +1,11 @@
 package io.livemirror.workload.shards;
 
-import io.livemirror.connector.postgres.SourceComparer;
+import io.livemirror.connector.postgres.ComparedPostgresTable;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.connector.runtime.compare.TableComparer;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.workload.model.Timestamps;
 import java.io.IOException;
@@ -103,10 +104,10 @@ final class ShardLoad implements AutoCloseable {
     /** Compares every row, and returns the names of the tables that differ. */
     List<String> listDifferentTables(Connection mirror) throws SQLException {
         SourceConnection connection = connect();
-        SourceComparer comparer = new SourceComparer(connection, new SourceConnection(mirror), sourceName);
+        TableComparer comparer = new TableComparer(mirror, sourceName);
         List<String> names = new ArrayList<>();
         for (PublishedTable table : Publication.read(connection, NAME).tables()) {
-            SourceComparer.Result result = comparer.compareTable(table);
+            TableComparer.Result result = comparer.compareTable(table, new ComparedPostgresTable(connection, table));
             if (result == null || result.differentBucketCount() > 0) {
                 names.add(table.name());
             }

@@ -27,6 +27,8 @@ public interface ChangeDecoder {
     /** Returns the row's key before and after the change, without consuming {@code body}. */
     List<List<String>> readKeys(byte type, ByteBuffer body);
 
-    /** Returns the stored value of a key column in the row that a change writes or deletes. */
-    long readKeyValue(byte type, ByteBuffer body, int columnId);
+    /** Returns the stored value of a key column in the row that a change writes or deletes. Only a table with members needs it. */
+    default long readKeyValue(byte type, ByteBuffer body, int columnId) {
+        throw new UnsupportedOperationException("no table of this connector has members");
+    }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.runtime.read;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ public interface TableReader extends SplitReader {
     boolean supportsChunks() throws SQLException;
 
     /** Blocks until a new snapshot includes every transaction that the stream has delivered. It precedes the first snapshot. */
-    void waitForTransactions() throws SQLException, InterruptedException;
+    void waitForTransactions() throws SQLException, IOException, InterruptedException;
 
     /** Returns the transactions that a new snapshot would include. */
     LongPredicate readVisibleTransactions() throws SQLException;
@@ -25,8 +26,8 @@ public interface TableReader extends SplitReader {
     /** Begins the snapshot of the next reads. It fails if the table's definition has changed. */
     LongPredicate beginSnapshot() throws SQLException;
 
-    /** Returns an offset at which the stream has passed every transaction whose rows were read so far. */
-    long getSnapshotOffset();
+    /** Returns an offset at which the stream has passed every transaction whose rows were read so far. It can block. */
+    long getSnapshotOffset() throws InterruptedException;
 
     void endSnapshot() throws SQLException;
 
@@ -39,8 +40,10 @@ public interface TableReader extends SplitReader {
     /** Returns the rows above {@code lowerKey} in key order, until they reach one of the limits, and all rows of the last key. */
     List<byte[]> readChunk(List<String> lowerKey, int maxRowCount, long maxByteCount) throws SQLException;
 
-    /** Returns the rows of {@code keys}, until they reach one of the limits. */
-    List<byte[]> readRows(List<List<String>> keys, int maxRowCount, long maxByteCount) throws SQLException;
+    /** Returns the rows of {@code keys}, until they reach one of the limits. Only a connector whose changes can omit values needs it. */
+    default List<byte[]> readRows(List<List<String>> keys, int maxRowCount, long maxByteCount) throws SQLException {
+        throw new UnsupportedOperationException("each change of this connector has its whole row");
+    }
 
     /** Returns, for each of {@code keys}, whether it is in {@code range} by the database's collation. */
     Map<List<String>, Boolean> testKeys(KeyRange range, Set<List<String>> keys) throws SQLException;

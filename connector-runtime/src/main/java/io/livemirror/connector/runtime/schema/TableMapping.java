@@ -43,7 +43,6 @@ public record TableMapping(
         List<RemovedRange> removedRanges,
         boolean wasMember,
         int ambiguousXid) {
-    private static final int FIRST_USER_OID = 16384;
 
     /** A shape, and the table's column number for each of its columns, or 0 for one that only a child has. */
     public record Layout(RowShape shape, List<Integer> columnNumbers) {
@@ -145,7 +144,7 @@ public record TableMapping(
 
     /** Returns whether the table was read in another database, and so has got an OID below those of users' objects. */
     boolean hasDiscardedOid() {
-        return Integer.toUnsignedLong(source.oid()) < FIRST_USER_OID;
+        return Integer.toUnsignedLong(source.oid()) < PublishedTable.FIRST_USER_OID;
     }
 
     public TableMapping withOid(int oid) {

@@ -318,6 +318,15 @@ public final class FollowedTables {
         updateStatus();
     }
 
+    /** Like {@link #reconcileTables}, for definitions that hold exactly at the stream's position and time. */
+    public void reconcileAtStreamPosition(PublishedTables publication) {
+        reconcileTables(
+                publication,
+                new MemberSizes(Set.of(), Set.of(), streamOffset, getNextMicros(), Map.of(), Set.of()),
+                true,
+                false);
+    }
+
     /** See {@link AffectedTables#mayDiscardValues}. */
     public boolean mayDiscardValues(PublishedTables publication) {
         return createAffectedTables(context.catalogs().getCatalog()).mayDiscardValues(publication);

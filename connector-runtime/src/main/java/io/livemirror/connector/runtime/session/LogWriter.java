@@ -156,6 +156,12 @@ public final class LogWriter implements IngestListener, AutoCloseable {
         builder.heartbeat(micros);
     }
 
+    /** Blocks until the log has saved every committed transaction. */
+    public void flushAndWait() {
+        builder.flush();
+        waitForUnsavedBytes(0);
+    }
+
     void waitForLoadCapacity() {
         waitForUnsavedBytes(MAX_UNSAVED_LOAD_BYTES);
     }

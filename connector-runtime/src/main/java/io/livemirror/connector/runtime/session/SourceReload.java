@@ -7,8 +7,12 @@ import io.livemirror.connector.runtime.schema.AffectedTables;
 import io.livemirror.connector.runtime.schema.MappingState;
 import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.table.PublishedTables;
+import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The steps that precede a new subscription, after which every table of the source is loaded again. */
 public final class SourceReload {
@@ -40,6 +44,32 @@ public final class SourceReload {
             }
         }
         log.commit(new SenderPosition(NO_OFFSET, stateId));
+    }
+
+    /**
+     * Serves a connector without a subscription, which can start again at once. It discards the rows of {@code savedState}, which is null
+     * if the source is new or has lost it, and returns the mappings of the current generation.
+     */
+    public Map<String, TableMapping> discardTables(
+            @Nullable MappingState savedState, ToIntFunction<MappingState> generationReader) throws IOException {
+        long stateId = log.getSavedPosition().stateId();
+        boolean isStateLost = savedState == null && stateId != 0;
+        MappingState state = isStateLost ? context.store().findNewestState() : savedState;
+        Map<String, TableMapping> mappings = new TreeMap<>();
+        if (state != null) {
+            int generationCount = context.generation() - generationReader.applyAsInt(state);
+            if (generationCount < 0) {
+                throw new CancellationException(
+                        "this node has not yet loaded the catalog version that reloads the source");
+            }
+            discardRows(state, stateId);
+            state.tables().forEach((name, mapping) -> mappings.put(name, mapping.withNewGeneration(generationCount)));
+            discardOids(mappings);
+        }
+        if (isStateLost) {
+            emptyUnmappedTables(mappings);
+        }
+        return mappings;
     }
 
     /** A table that was published after {@code state} was written lacks the source's rows too. */

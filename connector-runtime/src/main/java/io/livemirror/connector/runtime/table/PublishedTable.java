@@ -46,11 +46,42 @@ public record PublishedTable(
         List<String> unpublishedNames,
         TableHierarchy hierarchy,
         int maxColumnNumber) {
+    /** Lower ids stand for tables that were read in another database. */
+    public static final int FIRST_USER_OID = 16384;
+
     public PublishedTable {
         // Earlier versions of the stored state lack these.
         versions = Objects.requireNonNullElse(versions, Map.of());
         unpublishedNames = Objects.requireNonNullElse(unpublishedNames, List.of());
         hierarchy = Objects.requireNonNullElse(hierarchy, TableHierarchy.NONE);
+    }
+
+    /** Describes a table of a database without PostgreSQL's catalog. Another {@code rowsVersion} makes the table reload. */
+    public static PublishedTable createPlain(
+            int oid,
+            String schemaName,
+            String name,
+            List<PublishedColumn> columns,
+            List<String> keyNames,
+            @Nullable String problem,
+            int rowsVersion,
+            int maxColumnNumber) {
+        return new PublishedTable(
+                oid,
+                schemaName,
+                name,
+                false,
+                columns,
+                keyNames,
+                problem,
+                0,
+                "",
+                Map.of(),
+                Map.of("rows", Integer.toString(rowsVersion)),
+                false,
+                List.of(),
+                TableHierarchy.NONE,
+                maxColumnNumber);
     }
 
     public PublishedTable withOid(int newOid) {

@@ -1,0 +1,158 @@
+package io.livemirror.connector.mysql.binlog;
+
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.shyiko.mysql.binlog.GtidSet;
+import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
+import com.github.shyiko.mysql.binlog.network.protocol.command.DumpBinaryLogCommand;
+import com.github.shyiko.mysql.binlog.network.protocol.command.DumpBinaryLogGtidCommand;
+import io.livemirror.connector.mysql.client.ByteCursor;
+import io.livemirror.connector.mysql.client.MysqlConnection;
+import io.livemirror.protocol.change.ChangeBatchBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.SQLException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a server's binary log. It verifies checksums, unpacks compressed transactions, and tracks the position in the files. */
+public final class BinlogReader implements AutoCloseable {
+    private static final int HEADER_BYTES = 19;
+    private static final int TYPE_OFFSET = 4;
+    private static final int SIZE_OFFSET = 9;
+    private static final int END_POSITION_OFFSET = 13;
+    private static final int CHECKSUM_BYTES = 4;
+    private static final int FIRST_EVENT_OFFSET = 4;
+    private static final int FILE_OFFSET_BITS = 39;
+    private static final int MAX_UNPACKED_BYTES = 3 * ChangeBatchBuilder.MAX_ROW_BYTES;
+
+    /** Earlier versions read the first two variables, and later ones the others. */
+    private static final String SETTINGS =
+            "SET @master_binlog_checksum = 'NONE', @master_heartbeat_period = 1000000000, @source_binlog_checksum = 'NONE', @source_heartbeat_period = 1000000000";
+
+    private final MysqlConnection connection;
+    private final ByteCursor body = new ByteCursor();
+    private final CRC32 checksum = new CRC32();
+    private @Nullable InputStream payload;
+    private boolean hasChecksums;
+    private boolean isTruncated;
+    private long position;
+
+    /** Takes over {@code connection}. */
+    public BinlogReader(MysqlConnection connection) {
+        this.connection = connection;
+    }
+
+    /** Returns a number that orders the positions of one server's log. Compare two by their difference, because it can wrap. */
+    public static long encodePosition(String fileName, long fileOffset) {
+        return (Long.parseLong(fileName.substring(fileName.lastIndexOf('.') + 1)) << FILE_OFFSET_BITS) + fileOffset;
+    }
+
+    /** Requests all transactions outside {@code gtids}. */
+    public void startAfter(String gtids) throws SQLException {
+        connection.execute(SETTINGS);
+        connection.sendCommand(
+                new DumpBinaryLogGtidCommand(createServerId(), "", FIRST_EVENT_OFFSET, new GtidSet(gtids)));
+    }
+
+    public void startAtFile(String fileName) throws SQLException {
+        connection.execute(SETTINGS);
+        connection.sendCommand(new DumpBinaryLogCommand(createServerId(), fileName, FIRST_EVENT_OFFSET));
+    }
+
+    /** Blocks for the next event, and returns its type. */
+    public int readEvent() throws SQLException, IOException {
+        while (true) {
+            int type = payload == null ? readLoggedEvent() : readPackedEvent(payload);
+            if (type != EventTypes.TRANSACTION_PAYLOAD || isTruncated) {
+                return type;
+            }
+            while (body.readPacked() != 0) {
+                body.skipBytes(body.readPacked());
+            }
+            payload = new ZstdInputStream(new ByteArrayInputStream(body.copyRemaining()));
+        }
+    }
+
+    /** Returns the last event's body, which is valid until the next one is read. */
+    public ByteCursor getBody() {
+        return body;
+    }
+
+    /** Returns whether the last event is so large that {@link #getBody} has only its start. */
+    public boolean isTruncated() {
+        return isTruncated;
+    }
+
+    /** Returns the position after the last event, or after its compressed transaction. */
+    public long getPosition() {
+        return position;
+    }
+
+    public boolean isInPayload() {
+        return payload != null;
+    }
+
+    public boolean hasBufferedBytes() {
+        return connection.hasBufferedBytes();
+    }
+
+    @Override
+    public void close() {
+        connection.close();
+    }
+
+    /** The server ends a stream when another has the same id. */
+    private static long createServerId() {
+        return ThreadLocalRandom.current().nextLong(1L << 31, 1L << 32);
+    }
+
+    private int readLoggedEvent() throws SQLException {
+        ByteCursor packet = connection.readPacket();
+        int start = packet.position + 1;
+        if (packet.limit - start < HEADER_BYTES) {
+            throw new SQLException("the server ended the stream of its binary log");
+        }
+        isTruncated = connection.isTruncated();
+        int type = packet.data[start + TYPE_OFFSET] & 0xFF;
+        int end = packet.limit;
+        if (type == EventTypes.FORMAT_DESCRIPTION) {
+            hasChecksums = packet.data[end - CHECKSUM_BYTES - 1] == 1;
+        } else if (hasChecksums && !isTruncated) {
+            end -= CHECKSUM_BYTES;
+            checksum.reset();
+            checksum.update(packet.data, start, end - start);
+            packet.position = end;
+            if (checksum.getValue() != packet.readLittleEndian(CHECKSUM_BYTES)) {
+                throw new SQLException("an event of type " + type + " in the binary log has a wrong checksum");
+            }
+        }
+        packet.position = start + END_POSITION_OFFSET;
+        int endOffset = (int) packet.readLittleEndian(Integer.BYTES);
+        body.setRange(packet.data, start + HEADER_BYTES, end);
+        if (type == EventTypes.ROTATE) {
+            long fileOffset = body.readLittleEndian(Long.BYTES);
+            position = encodePosition(body.readText(body.limit - body.position), fileOffset);
+        } else if (endOffset != 0) {
+            // The header has only the low 32 bits of the offset.
+            position += Integer.toUnsignedLong(endOffset - (int) position);
+        }
+        return type;
+    }
+
+    private int readPackedEvent(InputStream input) throws IOException {
+        byte[] header = input.readNBytes(HEADER_BYTES);
+        if (header.length == 0) {
+            input.close();
+            payload = null;
+            return EventTypes.IGNORABLE;
+        }
+        body.setRange(header, SIZE_OFFSET, HEADER_BYTES);
+        long length = body.readLittleEndian(Integer.BYTES) - HEADER_BYTES;
+        isTruncated = length > MAX_UNPACKED_BYTES;
+        byte[] content = input.readNBytes(isTruncated ? HEADER_BYTES : (int) length);
+        input.skipNBytes(length - content.length);
+        body.setRange(content, 0, content.length);
+        return header[TYPE_OFFSET] & 0xFF;
+    }
+}

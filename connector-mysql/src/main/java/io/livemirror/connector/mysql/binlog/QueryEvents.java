@@ -1,0 +1,52 @@
+package io.livemirror.connector.mysql.binlog;
+
+import io.livemirror.connector.mysql.client.ByteCursor;
+import io.livemirror.connector.mysql.schema.LoggedStatement;
+import io.livemirror.connector.mysql.schema.SqlMode;
+import io.livemirror.connector.mysql.value.CharacterSets;
+import java.sql.SQLException;
+
+/** Parses the events that have a statement's text. */
+public final class QueryEvents {
+    private static final int LOAD_HEADER_BYTES = 13;
+    private static final int FLAGS = 0;
+    private static final int SQL_MODE = 1;
+    private static final int AUTO_INCREMENT = 3;
+    private static final int CHARACTER_SETS = 4;
+    private static final int CATALOG = 6;
+    private static final int UTF8_COLLATION_ID = 255;
+
+    private QueryEvents() {}
+
+    public static LoggedStatement parseStatement(int type, ByteCursor body, CharacterSets characterSets)
+            throws SQLException {
+        body.skipBytes(2 * Integer.BYTES);
+        int databaseLength = body.readByte();
+        body.skipBytes(Short.BYTES);
+        int variablesLength = (int) body.readLittleEndian(Short.BYTES);
+        body.skipBytes(type == EventTypes.EXECUTE_LOAD_QUERY ? LOAD_HEADER_BYTES : 0);
+        int variablesEnd = body.position + variablesLength;
+        long modeBits = 0;
+        int collationId = UTF8_COLLATION_ID;
+        // The server writes these variables before all others.
+        while (body.position < variablesEnd) {
+            switch (body.readByte()) {
+                case FLAGS, AUTO_INCREMENT -> body.skipBytes(Integer.BYTES);
+                case SQL_MODE -> modeBits = body.readLittleEndian(Long.BYTES);
+                case CATALOG -> body.skipBytes(body.readByte());
+                case CHARACTER_SETS -> {
+                    collationId = (int) body.readLittleEndian(Short.BYTES);
+                    body.position = variablesEnd;
+                }
+                default -> body.position = variablesEnd;
+            }
+        }
+        String databaseName = body.readText(databaseLength);
+        body.skipBytes(1);
+        String sql = characterSets
+                .getCharacterSet(collationId)
+                .decoder()
+                .decodeText(body.data, body.position, body.limit - body.position);
+        return new LoggedStatement(databaseName, sql, new SqlMode(modeBits));
+    }
+}

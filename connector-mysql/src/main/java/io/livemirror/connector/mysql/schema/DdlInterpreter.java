@@ -1,0 +1,193 @@
+package io.livemirror.connector.mysql.schema;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the schema after a logged statement from the schema before it. Only a form that provably keeps the rows avoids a reload,
+ * and an unknown one leaves the definition to a reading of the server.
+ */
+public final class DdlInterpreter {
+    private static final Set<String> HARMLESS_VERBS =
+            Set.of("GRANT", "REVOKE", "FLUSH", "ANALYZE", "OPTIMIZE", "SET", "INSTALL", "UNINSTALL");
+
+    /** Stands for any table that is not followed. No table has an empty name. */
+    private static final String UNFOLLOWED = "";
+
+    /** {@code affectedNames} has the tables that the statement can have created, altered, renamed or dropped. */
+    public record Result(
+            DatabaseSchema schema,
+            Set<String> affectedNames,
+            @Nullable MysqlTable truncatedTable) {}
+
+    private final String databaseName;
+    private final boolean foldsNames;
+    private final LoggedStatement statement;
+    private final SqlTokens tokens;
+    private final Map<String, MysqlTable> tables;
+    private final Set<String> pendingNames;
+    private final Set<String> affectedNames = new TreeSet<>();
+    private @Nullable MysqlTable truncatedTable;
+
+    private DdlInterpreter(DatabaseSchema schema, String databaseName, boolean foldsNames, LoggedStatement statement) {
+        this.databaseName = databaseName;
+        this.foldsNames = foldsNames;
+        this.statement = statement;
+        tokens = SqlTokens.parse(statement.sql(), statement.mode());
+        tables = new TreeMap<>(schema.tablesByName());
+        pendingNames = new TreeSet<>(schema.pendingNames());
+    }
+
+    /** {@code foldsNames} is whether the server converts the names of tables and databases to lower case. */
+    public static Result applyStatement(
+            DatabaseSchema schema, String databaseName, boolean foldsNames, LoggedStatement statement) {
+        DdlInterpreter interpreter = new DdlInterpreter(schema, databaseName, foldsNames, statement);
+        try {
+            interpreter.interpretStatement();
+        } catch (SqlTokens.UnknownSyntaxException _) {
+            // This includes DML in statement format, which can reach any table through a trigger, a view or a function.
+            if (statement.databaseName().equalsIgnoreCase(databaseName)
+                    || interpreter.tokens.containsQualifier(databaseName)) {
+                schema.tablesByName().keySet().forEach(interpreter::markUnknown);
+            }
+        }
+        return new Result(
+                new DatabaseSchema(interpreter.tables, interpreter.pendingNames, schema.nextTableId()),
+                interpreter.affectedNames,
+                interpreter.truncatedTable);
+    }
+
+    private void interpretStatement() {
+        String verb = tokens.readKeyword();
+        boolean isOnTable = tokens.acceptKeywords("TABLE") || tokens.acceptKeywords("TABLES");
+        switch (isOnTable ? verb + " TABLE" : verb) {
+            case "CREATE TABLE" -> {
+                boolean isConditional = tokens.acceptKeywords("IF", "NOT", "EXISTS");
+                String name = readTableName(tokens);
+                if (!isConditional || !tables.containsKey(name)) {
+                    markUnknown(name);
+                }
+            }
+            case "ALTER TABLE" -> alterTable(readTableName(tokens));
+            case "RENAME TABLE" -> renameTables();
+            case "DROP TABLE" -> {
+                tokens.acceptKeywords("IF", "EXISTS");
+                for (SqlTokens item : tokens.splitAtCommas()) {
+                    moveTable(readTableName(item), UNFOLLOWED);
+                }
+            }
+            case "TRUNCATE", "TRUNCATE TABLE" -> truncatedTable = tables.get(readTableName(tokens));
+            case "DROP" -> dropObject();
+            // InnoDB ignores REPAIR TABLE.
+            case "CREATE", "ALTER", "RENAME", "REPAIR TABLE" -> {}
+            default -> SqlTokens.requireSyntax(HARMLESS_VERBS.contains(verb));
+        }
+    }
+
+    private void dropObject() {
+        if (tokens.acceptKeywords("DATABASE") || tokens.acceptKeywords("SCHEMA")) {
+            tokens.acceptKeywords("IF", "EXISTS");
+            if (foldName(tokens.readName()).equals(databaseName)) {
+                tables.clear();
+                pendingNames.clear();
+            }
+        } else if (tokens.acceptKeywords("INDEX") && tokens.readName().equalsIgnoreCase("PRIMARY")) {
+            tokens.requireKeywords("ON");
+            markUnknown(readTableName(tokens));
+        }
+    }
+
+    private void alterTable(String name) {
+        MysqlTable table = tables.get(name);
+        TableAlteration alteration = table == null ? null : new TableAlteration(table, statement.mode());
+        String newName = name;
+        boolean isExchange = tokens.containsKeyword("EXCHANGE") && tokens.containsKeyword("TABLE");
+        for (SqlTokens clause : tokens.splitAtCommas()) {
+            if (clause.acceptKeywords("EXCHANGE", "PARTITION")) {
+                clause.readName();
+                clause.requireKeywords("WITH", "TABLE");
+                markUnknown(readTableName(clause));
+            } else if (!clause.containsKeyword("COLUMN", "INDEX", "KEY") && clause.acceptKeywords("RENAME")) {
+                if (Set.of("TO", "AS", "=").contains(clause.peekKeyword())) {
+                    clause.readToken();
+                }
+                newName = readTableName(clause);
+            } else if (alteration != null) {
+                alteration.applyClause(clause);
+            }
+        }
+        if (alteration != null) {
+            tables.put(name, alteration.buildTable());
+        }
+        if (alteration == null || alteration.isUnknown() || isExchange || pendingNames.contains(name)) {
+            markUnknown(name);
+        }
+        moveTable(name, newName);
+        removeWorkTables();
+    }
+
+    /** A table that an unfollowed one replaces keeps its id, so that only its rows and its definition are read again. */
+    private void renameTables() {
+        Map<String, MysqlTable> previous = Map.copyOf(tables);
+        for (SqlTokens pair : tokens.splitAtCommas()) {
+            String oldName = readTableName(pair);
+            pair.requireKeywords("TO");
+            moveTable(oldName, readTableName(pair));
+        }
+        removeWorkTables();
+        for (String name : pendingNames) {
+            MysqlTable replaced = previous.get(name);
+            if (replaced != null && tables.values().stream().noneMatch(table -> table.id() == replaced.id())) {
+                tables.putIfAbsent(name, replaced.withReload());
+            }
+        }
+    }
+
+    private void moveTable(String oldName, String newName) {
+        MysqlTable table = tables.remove(oldName);
+        boolean isPending = pendingNames.remove(oldName) || table == null;
+        if (newName.equals(UNFOLLOWED)) {
+            return;
+        }
+        if (table != null) {
+            tables.put(newName, table.withName(newName));
+        }
+        if (isPending) {
+            markUnknown(newName);
+        }
+    }
+
+    private void removeWorkTables() {
+        tables.keySet().removeIf(DatabaseSchema::isWorkTable);
+    }
+
+    private void markUnknown(String name) {
+        affectedNames.add(name);
+        tables.computeIfPresent(name, (_, table) -> table.withReload());
+        if (!name.equals(UNFOLLOWED) && !DatabaseSchema.isWorkTable(name)) {
+            pendingNames.add(name);
+        }
+    }
+
+    private String readTableName(SqlTokens source) {
+        String qualifier = statement.databaseName();
+        String name = source.readName();
+        if (source.acceptKeywords(".")) {
+            qualifier = name;
+            name = source.readName();
+        }
+        if (!foldName(qualifier).equals(databaseName)) {
+            return UNFOLLOWED;
+        }
+        affectedNames.add(foldName(name));
+        return foldName(name);
+    }
+
+    private String foldName(String name) {
+        return foldsNames ? name.toLowerCase(Locale.ROOT) : name;
+    }
+}

@@ -1,0 +1,110 @@
+package io.livemirror.connector.mysql.schema;
+
+import io.livemirror.connector.mysql.client.MysqlConnection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the current definitions from {@code information_schema}. They have no ids until a {@link DatabaseSchema} adopts them. */
+public final class SchemaReader {
+    private final MysqlConnection connection;
+    private final String databaseName;
+    private final @Nullable String tableName;
+
+    private SchemaReader(MysqlConnection connection, String databaseName, @Nullable String tableName) {
+        this.connection = connection;
+        this.databaseName = databaseName;
+        this.tableName = tableName;
+    }
+
+    /** Returns the table {@code tableName} if it exists, or all tables if that is null. Concurrent DDL can make its table inconsistent. */
+    public static Map<String, MysqlTable> readTables(
+            MysqlConnection connection, String databaseName, @Nullable String tableName) throws SQLException {
+        return new SchemaReader(connection, databaseName, tableName).readDefinitions();
+    }
+
+    private Map<String, MysqlTable> readDefinitions() throws SQLException {
+        Map<String, List<List<String>>> engines =
+                queryByTable("engine", "tables", "table_schema", "AND table_type = 'BASE TABLE'");
+        Map<String, List<List<String>>> columns = queryByTable(
+                "column_name, column_type, is_nullable, extra LIKE '%auto_increment%', column_default IS NOT NULL OR generation_expression <> ''",
+                "columns", "table_schema", "ORDER BY ordinal_position");
+        Map<String, List<List<String>>> keys = queryByTable(
+                "column_name", "statistics", "table_schema", "AND index_name = 'PRIMARY' ORDER BY seq_in_index");
+        // From 9.6 on, the SQL layer runs the cascades, and logs their rows.
+        boolean logsCascades = connection.queryRows("SHOW GLOBAL VARIABLES LIKE 'innodb_native_foreign_keys'").stream()
+                .anyMatch(row -> row.getLast().equals("OFF"));
+        Map<String, List<List<String>>> cascades = logsCascades
+                ? Map.of()
+                : queryByTable(
+                        "constraint_name",
+                        "referential_constraints",
+                        "constraint_schema",
+                        "AND (update_rule IN ('CASCADE', 'SET NULL') OR delete_rule IN ('CASCADE', 'SET NULL')) ORDER BY constraint_name");
+        Map<String, MysqlTable> tables = new TreeMap<>();
+        engines.forEach((name, engineRows) -> {
+            List<String> keyNames = keys.getOrDefault(name, List.of()).stream()
+                    .map(List::getLast)
+                    .toList();
+            String problem =
+                    findProblem(engineRows.getFirst().getLast(), keyNames, cascades.getOrDefault(name, List.of()));
+            List<MysqlColumn> parsedColumns = new ArrayList<>();
+            for (List<String> row : columns.getOrDefault(name, List.of())) {
+                try {
+                    boolean isAutoIncrement = row.get(4).equals("1");
+                    parsedColumns.add(new MysqlColumn(
+                            0,
+                            row.get(1),
+                            MysqlType.parse(SqlTokens.parse(row.get(2), SqlMode.EMPTY)),
+                            row.get(3).equals("YES"),
+                            isAutoIncrement,
+                            isAutoIncrement || row.get(5).equals("1"),
+                            null));
+                } catch (SqlTokens.UnknownSyntaxException _) {
+                    problem =
+                            "has column \"%s\" of the unknown type %s; change that type, or add the table to excluded_tables"
+                                    .formatted(row.get(1), row.get(2));
+                }
+            }
+            tables.put(name, new MysqlTable(0, name, parsedColumns, keyNames, problem, 0, 0));
+        });
+        return tables;
+    }
+
+    private static @Nullable String findProblem(String engine, List<String> keyNames, List<List<String>> cascades) {
+        String problem;
+        if (keyNames.isEmpty()) {
+            problem = "has no primary key; add one";
+        } else if (!engine.equals("InnoDB")) {
+            problem = "uses the storage engine " + engine + "; run ALTER TABLE ... ENGINE = InnoDB";
+        } else if (!cascades.isEmpty()) {
+            problem =
+                    "has foreign key \"%s\" with CASCADE or SET NULL, whose changes the binary log omits; remove that action, use MySQL 9.6 or later without innodb_native_foreign_keys"
+                            .formatted(cascades.getFirst().getLast());
+        } else {
+            return null;
+        }
+        return problem + ", or add the table to excluded_tables";
+    }
+
+    /** Returns rows that start with the table's name. */
+    private Map<String, List<List<String>>> queryByTable(
+            String items, String viewName, String schemaColumnName, String clauses) throws SQLException {
+        String tableFilter = tableName == null ? "" : "AND table_name = " + MysqlConnection.quoteLiteral(tableName);
+        return connection
+                .queryRows("SELECT table_name, %s FROM information_schema.%s WHERE %s = %s %s %s"
+                        .formatted(
+                                items,
+                                viewName,
+                                schemaColumnName,
+                                MysqlConnection.quoteLiteral(databaseName),
+                                tableFilter,
+                                clauses))
+                .stream()
+                .collect(Collectors.groupingBy(List::getFirst));
+    }
+}

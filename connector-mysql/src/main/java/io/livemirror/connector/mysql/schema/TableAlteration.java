@@ -1,0 +1,197 @@
+package io.livemirror.connector.mysql.schema;
+
+import io.livemirror.definition.ddl.TypeWidening;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Applies the clauses of one ALTER TABLE. As in the server, DROP, MODIFY, CHANGE and RENAME COLUMN name the columns before the
+ * statement, and AFTER names those after it.
+ */
+final class TableAlteration {
+    private static final Set<String> INDEX_KEYWORDS =
+            Set.of("INDEX", "KEY", "UNIQUE", "FULLTEXT", "SPATIAL", "CONSTRAINT", "CHECK", "FOREIGN", "PRIMARY");
+
+    /** Each takes one value, and changes no row. */
+    private static final Set<String> HARMLESS_OPTIONS = Set.of(
+            "ALGORITHM",
+            "LOCK",
+            "COMMENT",
+            "AUTO_INCREMENT",
+            "ROW_FORMAT",
+            "KEY_BLOCK_SIZE",
+            "COMPRESSION",
+            "ENCRYPTION",
+            "STATS_AUTO_RECALC",
+            "STATS_PERSISTENT",
+            "STATS_SAMPLE_PAGES",
+            "CHARSET",
+            "COLLATE",
+            "TABLESPACE");
+
+    /** A new or moved column. */
+    private record Insertion(MysqlColumn column, ColumnClause clause) {}
+
+    private final MysqlTable table;
+    private final SqlMode mode;
+    private final List<MysqlColumn> columns;
+    private final List<Insertion> insertions = new ArrayList<>();
+    private int maxColumnNumber;
+    private boolean changesRows;
+    private boolean isUnknown;
+
+    TableAlteration(MysqlTable table, SqlMode mode) {
+        this.table = table;
+        this.mode = mode;
+        columns = new ArrayList<>(table.columns());
+        maxColumnNumber = table.maxColumnNumber();
+        isUnknown = table.problem() != null;
+    }
+
+    /** Returns whether the result of {@link #buildTable} is only an approximation, which carries the column numbers to a reading. */
+    boolean isUnknown() {
+        return isUnknown;
+    }
+
+    void applyClause(SqlTokens tokens) {
+        try {
+            parseClause(tokens);
+        } catch (SqlTokens.UnknownSyntaxException _) {
+            isUnknown = true;
+        }
+    }
+
+    MysqlTable buildTable() {
+        try {
+            for (Insertion insertion : insertions) {
+                String predecessorName = insertion.clause.predecessorName;
+                columns.add(
+                        insertion.clause.isFirst
+                                ? 0
+                                : predecessorName == null
+                                        ? columns.size()
+                                        : columns.indexOf(getColumn(columns, predecessorName)) + 1,
+                        insertion.column);
+            }
+            SqlTokens.requireSyntax(columns.stream()
+                            .map(column -> column.name().toLowerCase(Locale.ROOT))
+                            .distinct()
+                            .count()
+                    == columns.size());
+            List<String> keyNames = table.keyNames().stream()
+                    .map(name -> columns.get(getIndex(getColumn(table.columns(), name)))
+                            .name())
+                    .toList();
+            return new MysqlTable(
+                    table.id(),
+                    table.name(),
+                    columns,
+                    keyNames,
+                    table.problem(),
+                    maxColumnNumber,
+                    table.reloadCount() + (changesRows ? 1 : 0));
+        } catch (SqlTokens.UnknownSyntaxException _) {
+            isUnknown = true;
+            return table;
+        }
+    }
+
+    private void parseClause(SqlTokens tokens) {
+        if (Stream.of("ADD", "REORGANIZE", "COALESCE", "ANALYZE", "OPTIMIZE", "REBUILD")
+                .anyMatch(verb -> tokens.acceptKeywords(verb, "PARTITION"))) {
+            // A reorganization silently deletes the rows whose list value no new partition has.
+            changesRows |= tokens.containsKeyword("INTO") && tokens.containsKeyword("IN");
+        } else if (tokens.acceptKeywords("ADD")) {
+            parseAddition(tokens);
+        } else if (tokens.acceptKeywords("DROP")) {
+            parseRemoval(tokens);
+        } else if (tokens.acceptKeywords("MODIFY")) {
+            tokens.acceptKeywords("COLUMN");
+            parseModification(tokens.peekToken().text(), tokens);
+        } else if (tokens.acceptKeywords("CHANGE")) {
+            tokens.acceptKeywords("COLUMN");
+            parseModification(tokens.readName(), tokens);
+        } else if (tokens.acceptKeywords("RENAME", "COLUMN")) {
+            MysqlColumn old = getColumn(table.columns(), tokens.readName());
+            tokens.requireKeywords("TO");
+            columns.set(getIndex(old), old.withName(tokens.readName()));
+        } else if (!tokens.acceptKeywords("ALTER") && !tokens.acceptKeywords("RENAME")) {
+            // ALTER changes a default, a visibility or a check, and the remaining RENAME an index.
+            parseOptions(tokens);
+        }
+    }
+
+    private void parseAddition(SqlTokens tokens) {
+        if (INDEX_KEYWORDS.contains(tokens.peekKeyword())) {
+            SqlTokens.requireSyntax(!tokens.containsKeyword("PRIMARY", "CASCADE", "SET"));
+            return;
+        }
+        tokens.acceptKeywords("COLUMN");
+        for (SqlTokens definition :
+                tokens.peekKeyword().equals("(") ? tokens.readGroup().splitAtCommas() : List.of(tokens)) {
+            ColumnClause clause = new ColumnClause(definition);
+            String missingValue = clause.computeMissingValue();
+            insertions.add(new Insertion(clause.createColumn(++maxColumnNumber, missingValue), clause));
+        }
+    }
+
+    private void parseRemoval(SqlTokens tokens) {
+        if (INDEX_KEYWORDS.contains(tokens.peekKeyword())) {
+            while (!tokens.isAtEnd()) {
+                SqlTokens.requireSyntax(!tokens.readName().equalsIgnoreCase("PRIMARY"));
+            }
+            return;
+        }
+        SqlTokens.requireSyntax(!tokens.acceptKeywords("PARTITION"));
+        tokens.acceptKeywords("COLUMN");
+        columns.remove(getIndex(getColumn(table.columns(), tokens.readName())));
+    }
+
+    private void parseModification(String oldName, SqlTokens tokens) {
+        MysqlColumn old = getColumn(table.columns(), oldName);
+        int index = getIndex(old);
+        // The rename counts even if the rest of the clause is unknown.
+        columns.set(index, old.withName(tokens.peekToken().text()));
+        ColumnClause clause = new ColumnClause(tokens);
+        boolean keepsValues = mode.isStrict() && clause.keepsValuesOf(old);
+        changesRows |= !keepsValues;
+        boolean keepsMissingValue =
+                keepsValues && TypeWidening.isWidening(old.type().toMirroredType(), clause.type.toMirroredType());
+        MysqlColumn column = clause.createColumn(old.number(), keepsMissingValue ? old.missingValue() : null);
+        if (clause.isFirst || clause.predecessorName != null) {
+            columns.remove(index);
+            insertions.add(new Insertion(column, clause));
+        } else {
+            columns.set(index, column);
+        }
+    }
+
+    private static void parseOptions(SqlTokens tokens) {
+        while (!tokens.isAtEnd() && !tokens.acceptKeywords("FORCE")) {
+            tokens.acceptKeywords("DEFAULT");
+            String option = tokens.acceptKeywords("CHARACTER", "SET") ? "CHARSET" : tokens.readKeyword();
+            tokens.acceptKeywords("=");
+            String value = tokens.readToken().text();
+            SqlTokens.requireSyntax(
+                    HARMLESS_OPTIONS.contains(option) || (option.equals("ENGINE") && value.equalsIgnoreCase("InnoDB")));
+        }
+    }
+
+    private int getIndex(MysqlColumn old) {
+        return IntStream.range(0, columns.size())
+                .filter(index -> columns.get(index).number() == old.number())
+                .findFirst()
+                .orElseThrow(SqlTokens.UnknownSyntaxException::new);
+    }
+
+    private static MysqlColumn getColumn(List<MysqlColumn> candidates, String name) {
+        return candidates.stream()
+                .filter(column -> column.name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(SqlTokens.UnknownSyntaxException::new);
+    }
+}

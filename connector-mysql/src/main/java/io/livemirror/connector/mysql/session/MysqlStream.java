@@ -1,0 +1,100 @@
+package io.livemirror.connector.mysql.session;
+
+import io.livemirror.connector.mysql.binlog.BinlogReader;
+import io.livemirror.connector.mysql.schema.DatabaseSchema;
+import io.livemirror.connector.runtime.read.TableReader;
+import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.connector.runtime.session.ChangeStream;
+import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.session.SessionScope;
+import io.livemirror.core.schema.TableSchema;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
+
+/** Turns the binary log and the fences into the source's log. */
+final class MysqlStream implements ChangeStream {
+    /** A busy stream gives loads their turn this often. */
+    private static final long MAX_LOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final MysqlContext context;
+    private final FollowedTables tables;
+    private final BinlogReader binlog;
+    private final FenceQueue fences;
+    private final SchemaTracker schemas;
+    private final TransactionApplier applier;
+
+    MysqlStream(
+            MysqlContext context,
+            FollowedTables tables,
+            BinlogReader binlog,
+            DatabaseSchema schema,
+            StreamPosition position) {
+        this.context = context;
+        this.tables = tables;
+        this.binlog = binlog;
+        fences = new FenceQueue(context);
+        schemas = new SchemaTracker(context, tables, fences, schema, position);
+        applier = new TransactionApplier(context, tables, schemas, binlog);
+    }
+
+    @Override
+    public void applyChanges() throws SQLException, IOException {
+        SessionScope scope = context.scope();
+        scope.startThread(
+                context.source().formatThreadName("heartbeat"),
+                () -> fences.readFences(tables.log.serverClock, () -> tables.runLocked(scope, this::sendHeartbeat)));
+        scope.startThread(context.source().formatThreadName("schema"), schemas::verifyPeriodically);
+        while (true) {
+            int type = binlog.readEvent();
+            tables.runLocked(scope, () -> applyEvents(type));
+        }
+    }
+
+    @Override
+    public void describeTables() throws SQLException, IOException {
+        tables.runLocked(context.scope(), schemas::followCatalog);
+    }
+
+    @Override
+    public void guardBatch() {
+        schemas.recordPendingTables();
+    }
+
+    @Override
+    public int getFingerprint(long offset) {
+        return applier.getFingerprint();
+    }
+
+    @Override
+    public TableReader openTableReader(TableMapping mapping, TableSchema schema, SessionScope scope)
+            throws SQLException {
+        return new RangeReader(context.server(), schemas, fences, mapping, schema, scope);
+    }
+
+    /** Applies whole transactions, from the reader's current event until its buffer is empty. */
+    private void applyEvents(int firstType) throws SQLException, IOException {
+        long startNanos = System.nanoTime();
+        for (int type = firstType; ; type = binlog.readEvent()) {
+            applier.applyEvent(type);
+            if (!applier.isInTransaction()) {
+                fences.setStreamPosition(binlog.getPosition());
+                sendHeartbeat();
+                if (!binlog.hasBufferedBytes() || System.nanoTime() - startNanos > MAX_LOCK_NANOS) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private void sendHeartbeat() throws IOException {
+        long micros = fences.removeReachedFences();
+        if (micros != FenceQueue.NO_FENCE) {
+            long offset = schemas.getPosition().offset();
+            tables.advanceTo(offset, micros);
+            schemas.followCatalog();
+            tables.commit(offset);
+            tables.sendHeartbeat(micros);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.livemirror.distribution.sources;
+
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.distribution.fixture.CommandResult;
+import io.livemirror.distribution.fixture.Commands;
+import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.fixture.TestMysql;
+import java.sql.Connection;
+import java.util.Random;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The requirements on a server, its histories that diverge from the mirror's, and interrupted loads. */
+class MysqlServerTest extends SourceTestBase {
+    private static final String ITEM =
+            "CREATE TABLE item (id int PRIMARY KEY, amount int); INSERT INTO item VALUES (1, 0)";
+    private static final String INCREMENT = "UPDATE item SET amount = amount + 1";
+    private static TestMysql server;
+
+    @BeforeAll
+    static void startServer() throws Exception {
+        server = new TestMysql();
+    }
+
+    @AfterAll
+    static void stopServer() {
+        CloseHelper.close(server);
+    }
+
+    @Test
+    void checkNamesEachRemedy() throws Exception {
+        MysqlShard shard = MysqlShard.create(server);
+        shard.execute(
+                ITEM,
+                "CREATE TABLE keyless (id int); CREATE TABLE legacy (id int PRIMARY KEY) ENGINE = MyISAM; SET GLOBAL binlog_row_metadata = MINIMAL; REVOKE REPLICATION SLAVE ON *.* FROM mirror");
+        String problems = checkSource(shard.formatUrl()).stderr();
+        shard.execute("SET GLOBAL binlog_row_metadata = FULL; GRANT REPLICATION SLAVE ON *.* TO mirror");
+        assertThat(problems)
+                .contains(
+                        "SET PERSIST binlog_row_metadata = 'FULL'",
+                        "GRANT REPLICATION SLAVE",
+                        "has no primary key",
+                        "ENGINE = InnoDB");
+        assertThatThrownBy(() -> cluster.execute(shard.formatCreateSource())).hasMessageContaining("excluded_tables");
+        cluster.execute(shard.formatCreateSource() + " WITH (excluded_tables = 'keyless,legacy')");
+        assertEqualAfterLoad(shard, "SELECT * FROM item");
+
+        shard.execute("REVOKE SELECT ON * FROM mirror; GRANT SELECT ON item TO mirror");
+        assertThat(checkSource(shard.formatUrl()).requireFailure()).contains("cannot read every table");
+        assertThat(checkSource(shard.formatUrl().replace("word@", "secret@")).requireFailure())
+                .contains("Access denied")
+                .doesNotContain("secret");
+        assertThat(checkSource("mysql://user:sec/ret@127.0.0.1").requireFailure())
+                .contains("percent-encoded")
+                .doesNotContain("sec/ret");
+    }
+
+    @Test
+    void tlsFollowsTheUrl() throws Exception {
+        MysqlShard shard = MysqlShard.create(server);
+        shard.execute(
+                "CREATE USER secure IDENTIFIED BY 'p@ss word' REQUIRE SSL; GRANT SELECT, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO secure; FLUSH PRIVILEGES");
+        checkSource(shard.formatUrl() + "?ssl-mode=disabled").requireSuccess();
+        String url = shard.formatUrl().replace("mirror:", "secure:");
+        String verifyingUrl = url + "?ssl-ca=" + server.getDataDirectory();
+        checkSource(verifyingUrl + "/ca.pem").requireSuccess();
+        assertThat(checkSource(url + "?ssl-mode=DISABLED").requireFailure()).contains("Access denied");
+        assertThat(checkSource(verifyingUrl + "/client-cert.pem").requireFailure())
+                .contains("PKIX");
+        assertThat(checkSource(verifyingUrl + "/ca.pem&ssl-mode=VERIFY_IDENTITY")
+                        .requireFailure())
+                .contains("subject alternative");
+    }
+
+    @Test
+    void divergedOrPurgedHistoryNeedsReload() throws Exception {
+        MysqlShard shard = MysqlShard.create(server);
+        shard.execute(ITEM);
+        server.saveCopy();
+        cluster.execute(shard.formatCreateSource());
+        assertEqualAfterLoad(shard, "SELECT * FROM item");
+        shard.execute(INCREMENT, INCREMENT);
+        assertEqualAfterLoad(shard, "SELECT * FROM item");
+
+        server.restoreCopy();
+        waitForError(shard, "it lacks the transactions");
+        shard.execute("INSERT INTO item VALUES (2, 0)", INCREMENT, INCREMENT);
+        waitForError(shard, "another transaction has the GTID");
+        cluster.execute("ALTER SOURCE " + shard.name() + " RELOAD");
+        assertEqualAfterLoad(shard, "SELECT * FROM item");
+
+        shard.execute("SET GLOBAL read_only = ON");
+        waitForError(shard, "read-only");
+        shard.execute(INCREMENT, "FLUSH BINARY LOGS");
+        String lastFileName = shard.queryRows("SHOW BINARY LOGS").getLast().replaceFirst("\\|.*", "");
+        waitUntil(() -> {
+            shard.execute("PURGE BINARY LOGS TO '" + lastFileName + "'");
+            assertThat(shard.queryRows("SHOW BINARY LOGS")).hasSize(1);
+        });
+        shard.execute("SET GLOBAL read_only = OFF");
+        waitForError(shard, "has purged the transactions");
+        MysqlShard other = MysqlShard.create(server);
+        other.execute(ITEM);
+        String change = "ALTER SOURCE %s CONNECTION '%s'".formatted(shard.name(), other.formatUrl());
+        assertThatThrownBy(() -> cluster.execute(change)).hasMessageContaining("the source mirrors database");
+        cluster.execute(change + " RELOAD");
+        assertEqualAfterLoad(other, "SELECT * FROM item");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadIsExactBesideWritesThatMoveKeys(boolean isInterrupted) throws Exception {
+        MysqlShard shard = MysqlShard.create(server);
+        shard.execute(
+                "CREATE TABLE item (region varchar(5), day date, id int, amount int, PRIMARY KEY (region, day, id), UNIQUE (id)); SET cte_max_recursion_depth = 100000",
+                "INSERT INTO item WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100000) SELECT elt(i % 4 + 1, 'a', 'B', 'é', 'Z'), DATE '2020-01-01' + INTERVAL i % 7 DAY, i, 0 FROM n; ANALYZE TABLE item");
+        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 30000)");
+        if (isInterrupted) {
+            waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).contains("rows"));
+            // The load's two connections are the newest.
+            for (String id : shard.queryRows(
+                    "SELECT id FROM information_schema.processlist WHERE user = 'mirror' ORDER BY id DESC LIMIT 2")) {
+                shard.execute("KILL " + id);
+            }
+        }
+        Random random = new Random(1);
+        boolean hasChunks = false;
+        try (Connection writer = shard.connect()) {
+            for (String status = "";
+                    !status.startsWith("active");
+                    status = queryStatus(shard, "state, load_progress")) {
+                hasChunks |= status.contains("in chunks");
+                Sql.execute(
+                        writer,
+                        "UPDATE item SET amount = amount + 1, region = '%s' WHERE id >= %d ORDER BY id LIMIT 20; DELETE FROM item WHERE id = %d"
+                                .formatted(
+                                        "AbEz".charAt(random.nextInt(4)),
+                                        random.nextInt(100000),
+                                        random.nextInt(100000)));
+            }
+        }
+        queryAfterLoad("SELECT count(*) FROM item");
+        assertThat(compareSource(shard).requireSuccess()).contains("equal");
+        assertThat(hasChunks).isEqualTo(isInterrupted);
+    }
+
+    private static CommandResult checkSource(String url) {
+        return Commands.runLivemirror("source", "check", url);
+    }
+}

@@ -1,0 +1,30 @@
+# The MySQL connector
+
+## Problem
+
+MySQL has no exported snapshot, no slot, no ids for tables or columns, and a position of any length. Its DDL is SQL text. [The manual](../../docs/mysql.md) has the behavior.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and not built |
+| --- | --- | --- |
+| Client | Debezium's binlog library for authentication, commands, GTID events and binary JSON. Packets and row images are parsed in one reused buffer. | Connector/J is GPL. The library's row decoder boxes every value, and its table map decodes enum labels without their character set. |
+| Watermark | The clock, then the log's file and position. Of 3,623 such fences beside four writers, none missed a commit. | The same statement's GTID set missed one in 1,236, and the reverse order in 494. A heartbeat table needs write access. |
+| Position | The offset counts consecutive GTIDs after a stored set. The fingerprint is the last commit's original timestamp, which replication keeps. | The server's check of the set accepts a replica that lacks a transaction, and a restored copy that has reused its GTIDs. |
+| Load | One short statement per key range, then an idempotent replay | One snapshot per table holds a metadata lock, so a waiting `ALTER` blocks all writers, and it cannot be shared by connections without a global lock. |
+| Replay in a load | A delete and an insert. A missed delete is no anomaly while its table loads. | An update as an upsert fails the table if it omits a column that only another shard has. |
+| Definitions | An interpreter of the DDL that provably keeps rows. All other DDL reloads, with a reading of `information_schema`. | Readings alone are ahead of the stream, so two quick migrations would reload a large table. A full grammar would still not know which statements change rows. |
+| When does a reading count? | Once the stream has passed a later fence with no DDL on that table. Each load, each DDL and a 10 s timer take one, and each table map is compared too. | Adopting it at once would apply the DDL in between twice. |
+| DDL and crashes | The log saves the new definitions before the catalog follows them. | Offsets in the bindings, as [first planned](connector-runtime.md), need a catalog field. |
+| Prepared XA rows | Memory, and otherwise the binary log again | Storing them costs an object write per transaction, and misses those prepared before the source. |
+| `0000-00-00` | `-infinity` keeps the order, and differs from NULL. | Failing the table would exclude many old schemas. |
+
+## Wrong guesses
+
+- A `bigint unsigned` below 2^63 was passed as a long to a `numeric(20,0)`, which is stored as bytes. The test of extreme values found it.
+- Backups listed the connectors' states by the one prefix `postgres/`.
+
+## Not done
+
+A gh-ost cut-over reloads the table, although the stream has carried the new table's rows. A new session waits while the server scans its current
+log file for the GTID set; a stored file offset would avoid that.
