@@ -34,6 +34,7 @@
     <module>server</module>
     <module>connector-postgres</module>
     <module>connector-mysql</module>
+    <module>connector-kafka</module>
     <module>workload</module>
     <module>connector-trino</module>
     <module>distribution</module>

@@ -26,6 +26,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.livemirror</groupId>
+      <artifactId>livemirror-connector-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <!-- Only its test files are used. -->
       <groupId>net.hydromatic</groupId>
       <artifactId>sql-logic-test</artifactId>

@@ -6,6 +6,7 @@
     </encoder>
   </appender>
   <logger name="io.livemirror" level="${LIVEMIRROR_LOG_LEVEL:-INFO}"/>
+  <logger name="org.apache.kafka" level="OFF"/> <!-- It logs each retry. system.sources has the cause. -->
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -8,9 +8,9 @@ import io.livemirror.connector.runtime.read.TableReader;
 import io.livemirror.connector.runtime.schema.MemberSizes;
 import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.session.ChangeApplier;
-import io.livemirror.connector.runtime.session.ChangeStream;
 import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.session.LoadingStream;
 import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
@@ -32,7 +32,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** Streams and decodes the log of a {@link MemoryDatabase}. */
-final class MemoryStream implements ChangeStream, ChangeDecoder, RowDecoder {
+final class MemoryStream implements LoadingStream, ChangeDecoder, RowDecoder {
     static final PublishedTable TABLE = new PublishedTable(
             20000,
             "public",

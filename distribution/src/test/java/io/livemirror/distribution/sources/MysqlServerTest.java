@@ -124,11 +124,10 @@ class MysqlServerTest extends SourceTestBase {
         cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 30000)");
         if (isInterrupted) {
             waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).contains("rows"));
-            // The load's two connections are the newest.
-            for (String id : shard.queryRows(
-                    "SELECT id FROM information_schema.processlist WHERE user = 'mirror' ORDER BY id DESC LIMIT 2")) {
-                shard.execute("KILL " + id);
-            }
+            // The load's connections are the newest.
+            shard.execute("KILL "
+                    + shard.queryRows("SELECT max(id) FROM information_schema.processlist WHERE user = 'mirror'")
+                            .getFirst());
         }
         Random random = new Random(1);
         boolean hasChunks = false;

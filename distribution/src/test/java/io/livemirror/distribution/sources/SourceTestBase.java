@@ -71,11 +71,13 @@ abstract class SourceTestBase {
 
     /** Returns the first answer. Until then the query may fail as incomplete, or because its new table is unknown. */
     static List<String> queryAfterLoad(String sql) throws Exception {
-        for (int attemptCount = 0; ; attemptCount++) {
+        Instant deadline = Instant.now().plusSeconds(120);
+        while (true) {
             try {
                 return queryMirror(sql);
             } catch (SQLException exception) {
-                if (!Set.of("55000", "42P01").contains(exception.getSQLState()) || attemptCount == 1000) {
+                if (!Set.of("55000", "42P01").contains(exception.getSQLState())
+                        || Instant.now().isAfter(deadline)) {
                     throw exception;
                 }
                 Thread.sleep(20);

@@ -75,7 +75,7 @@ public final class MysqlConnection implements AutoCloseable {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
             socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
-            channel = new GuardedChannel(socket, url.getSslMode() == MysqlUrl.SslMode.DISABLED);
+            channel = new GuardedChannel(socket, url.sslMode() == MysqlUrl.SslMode.DISABLED);
             input = authenticateUser(url, host, socket, channel).getInputStream();
             socket.setSoTimeout(READ_TIMEOUT_MILLIS);
             execute(SETTINGS);
@@ -206,17 +206,19 @@ public final class MysqlConnection implements AutoCloseable {
         GreetingPacket greeting = new GreetingPacket(firstPacket);
         boolean hasTls = (greeting.getServerCapabilities() & ClientCapabilities.SSL) != 0;
         Socket result = plain;
-        if (hasTls && url.getSslMode() != MysqlUrl.SslMode.DISABLED) {
+        if (hasTls && url.sslMode() != MysqlUrl.SslMode.DISABLED) {
             SSLRequestCommand request = new SSLRequestCommand();
             request.setCollation(greeting.getServerCollation());
             channel.write(request);
             SSLSocket secure = TlsSockets.wrapSocket(url, host, plain);
             channel.upgradeToSSL(_ -> secure, null);
             result = secure;
-        } else if (url.getSslMode().compareTo(MysqlUrl.SslMode.REQUIRED) >= 0) {
-            throw new IOException("the server has no TLS, which ssl-mode=" + url.getSslMode() + " needs");
+        } else if (url.sslMode().compareTo(MysqlUrl.SslMode.REQUIRED) >= 0) {
+            throw new IOException("the server has no TLS, which ssl-mode=" + url.sslMode() + " needs");
         }
-        new Authenticator(greeting, channel, null, url.user(), url.password()).authenticate();
+        new Authenticator(
+                        greeting, channel, null, url.parts().user(), url.parts().password())
+                .authenticate();
         channel.authenticationComplete();
         return result;
     }

@@ -1,6 +1,7 @@
 package io.livemirror.connector.mysql.client;
 
 import com.github.shyiko.mysql.binlog.GtidSet;
+import io.livemirror.connector.runtime.session.SourceUrl;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.math.BigDecimal;
@@ -35,13 +36,14 @@ public record MysqlServer(MysqlUrl url, InetSocketAddress host, String uuid, int
         Map<String, MysqlServer> primaries = new ConcurrentHashMap<>();
         Map<String, String> failures = new ConcurrentSkipListMap<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            url.hosts()
+            url.parts()
+                    .hosts()
                     .forEach(host -> executor.execute(() -> {
                         try {
                             MysqlServer server = readPrimary(url, host);
                             primaries.put(server.uuid, server);
                         } catch (SQLException | RuntimeException exception) {
-                            failures.put(MysqlUrl.formatHost(host), String.valueOf(exception.getMessage()));
+                            failures.put(SourceUrl.formatHost(host), String.valueOf(exception.getMessage()));
                         }
                     }));
         }
@@ -51,13 +53,14 @@ public record MysqlServer(MysqlUrl url, InetSocketAddress host, String uuid, int
         return primaries.values().stream()
                 .findFirst()
                 .orElseThrow(() -> new SQLException(
-                        url.hosts().size() == 1
+                        url.parts().hosts().size() == 1
                                 ? String.join("", failures.values())
                                 : "no host is a primary: " + failures));
     }
 
     public static LivemirrorException convertFailure(MysqlUrl url, SQLException failure) {
-        return new LivemirrorException(SqlState.CONNECTION_FAILURE, "MySQL at " + url + ": " + failure.getMessage());
+        return new LivemirrorException(
+                SqlState.CONNECTION_FAILURE, "MySQL at " + url.parts() + ": " + failure.getMessage());
     }
 
     /** A replica's clock and position say nothing about the commits that it has yet to receive. */
@@ -88,7 +91,9 @@ public record MysqlServer(MysqlUrl url, InetSocketAddress host, String uuid, int
     }
 
     public String getDatabaseName() {
-        return foldsTableNames ? url.database().toLowerCase(Locale.ROOT) : url.database();
+        return foldsTableNames
+                ? url.parts().path().toLowerCase(Locale.ROOT)
+                : url.parts().path();
     }
 
     /** Returns the binary log's current file, its size, and the lists of included and ignored databases. */

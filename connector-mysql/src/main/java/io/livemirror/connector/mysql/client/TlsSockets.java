@@ -30,7 +30,7 @@ final class TlsSockets {
             context.init(loadKeyManagers(url), loadTrustManagers(url), null);
             SSLSocket secure = (SSLSocket)
                     context.getSocketFactory().createSocket(socket, host.getHostString(), host.getPort(), true);
-            if (url.getSslMode() == MysqlUrl.SslMode.VERIFY_IDENTITY) {
+            if (url.sslMode() == MysqlUrl.SslMode.VERIFY_IDENTITY) {
                 SSLParameters parameters = secure.getSSLParameters();
                 parameters.setEndpointIdentificationAlgorithm("HTTPS");
                 secure.setSSLParameters(parameters);
@@ -42,12 +42,14 @@ final class TlsSockets {
     }
 
     private static KeyManager[] loadKeyManagers(MysqlUrl url) throws IOException, GeneralSecurityException {
-        String path = url.parameters().get("ssl-keystore");
+        String path = url.parts().parameters().get("ssl-keystore");
         if (path == null) {
             return new KeyManager[0];
         }
-        char[] password =
-                url.parameters().getOrDefault("ssl-keystore-password", "").toCharArray();
+        char[] password = url.parts()
+                .parameters()
+                .getOrDefault("ssl-keystore-password", "")
+                .toCharArray();
         KeyStore store = KeyStore.getInstance("PKCS12");
         try (InputStream input = Files.newInputStream(Path.of(path))) {
             store.load(input, password);
@@ -58,8 +60,8 @@ final class TlsSockets {
     }
 
     private static TrustManager[] loadTrustManagers(MysqlUrl url) throws IOException, GeneralSecurityException {
-        String path = url.parameters().get("ssl-ca");
-        if (path == null && url.getSslMode() != MysqlUrl.SslMode.VERIFY_IDENTITY) {
+        String path = url.parts().parameters().get("ssl-ca");
+        if (path == null && url.sslMode() != MysqlUrl.SslMode.VERIFY_IDENTITY) {
             return new TrustManager[] {new UnverifiedTrustManager()};
         }
         KeyStore store = null;

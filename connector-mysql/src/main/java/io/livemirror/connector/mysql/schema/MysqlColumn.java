@@ -1,8 +1,6 @@
 package io.livemirror.connector.mysql.schema;
 
 import io.livemirror.connector.runtime.table.PublishedColumn;
-import io.livemirror.core.type.DataType;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,19 +26,7 @@ public record MysqlColumn(
         return new MysqlColumn(newNumber, name, type, isNullable, isAutoIncrement, hasDefault, newMissingValue);
     }
 
-    /** All integer types share an OID, so the runtime takes a change between them for one of a modifier, which needs no reload. */
     PublishedColumn toPublishedColumn() {
-        DataType mirrored = type.toMirroredType();
-        boolean isInteger = mirrored.kind().isInteger();
-        return new PublishedColumn(
-                number,
-                name,
-                (isInteger ? DataType.BIGINT : mirrored).getOid(),
-                isInteger ? mirrored.kind().getLength() : mirrored.getTypeModifier(),
-                mirrored,
-                missingValue,
-                "0",
-                List.of(),
-                false);
+        return PublishedColumn.createPlain(number, name, type.toMirroredType(), missingValue);
     }
 }

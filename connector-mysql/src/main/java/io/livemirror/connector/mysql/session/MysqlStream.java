@@ -1,19 +1,22 @@
 package io.livemirror.connector.mysql.session;
 
+import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.connector.mysql.binlog.BinlogReader;
 import io.livemirror.connector.mysql.schema.DatabaseSchema;
+import io.livemirror.connector.mysql.schema.MysqlTable;
 import io.livemirror.connector.runtime.read.TableReader;
 import io.livemirror.connector.runtime.schema.TableMapping;
-import io.livemirror.connector.runtime.session.ChangeStream;
 import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.session.LoadingStream;
 import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Turns the binary log and the fences into the source's log. */
-final class MysqlStream implements ChangeStream {
+final class MysqlStream implements LoadingStream {
     /** A busy stream gives loads their turn this often. */
     private static final long MAX_LOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -21,6 +24,7 @@ final class MysqlStream implements ChangeStream {
     private final FollowedTables tables;
     private final BinlogReader binlog;
     private final FenceQueue fences;
+    private final PendingTableRecorder pendingTables;
     private final SchemaTracker schemas;
     private final TransactionApplier applier;
 
@@ -34,6 +38,7 @@ final class MysqlStream implements ChangeStream {
         this.tables = tables;
         this.binlog = binlog;
         fences = new FenceQueue(context);
+        pendingTables = new PendingTableRecorder(context.source(), context.scope(), tables);
         schemas = new SchemaTracker(context, tables, fences, schema, position);
         applier = new TransactionApplier(context, tables, schemas, binlog);
     }
@@ -58,7 +63,9 @@ final class MysqlStream implements ChangeStream {
 
     @Override
     public void guardBatch() {
-        schemas.recordPendingTables();
+        pendingTables.recordNames(schemas.getSchema().pendingNames().stream()
+                .map(name -> BindingRegistry.formatName(MysqlTable.MIRRORED_SCHEMA_NAME, name))
+                .collect(Collectors.toSet()));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.livemirror.connector.mysql.session;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
 import io.livemirror.connector.mysql.client.MysqlConnection;
 import io.livemirror.connector.mysql.client.ServerRequirements;
 import io.livemirror.connector.mysql.schema.DatabaseSchema;
@@ -10,32 +9,28 @@ import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;
 import io.livemirror.connector.runtime.session.SessionScope;
-import io.livemirror.connector.runtime.session.UnpublishedTableRecorder;
-import io.livemirror.connector.runtime.table.PublishedTable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the stream's position and the definitions there, and makes the mirrored tables follow them. DDL changes them in log order. A
  * reading of the server counts only once the stream has passed it without meeting DDL on its table, so none is ahead of the stream.
  */
-final class SchemaTracker implements UnpublishedTableRecorder.Lookup {
+final class SchemaTracker {
     /** DDL under {@code sql_log_bin = 0} on an idle table is noticed only by a reading. */
     private static final long VERIFICATION_INTERVAL_SECONDS = 10;
 
     private final MysqlContext context;
     private final FollowedTables tables;
     private final FenceQueue fences;
-    private final UnpublishedTableRecorder pendingTables;
+
     private final Semaphore verificationRequests = new Semaphore(1);
 
     /** By table name, the offset of the session's last DDL on it. */
@@ -56,7 +51,6 @@ final class SchemaTracker implements UnpublishedTableRecorder.Lookup {
         this.fences = fences;
         this.schema = schema;
         this.position = position;
-        pendingTables = new UnpublishedTableRecorder(context.source(), this);
     }
 
     DatabaseSchema getSchema() {
@@ -121,28 +115,6 @@ final class SchemaTracker implements UnpublishedTableRecorder.Lookup {
                 || context.source().catalogs().getCatalog().definitionVersion() != reconciledVersion) {
             reconcileTables();
         }
-    }
-
-    /** Makes the namesakes of the tables without a definition refuse queries. The caller holds the lock. */
-    void recordPendingTables() {
-        try {
-            pendingTables.recordTables(List.of(), schema.pendingNames().toString());
-        } catch (SQLException | RuntimeException failure) {
-            context.scope().endScope(failure);
-            throw new CancellationException("the session has ended with the failure of a catalog update");
-        }
-    }
-
-    @Override
-    public Set<String> readUnpublishedNames(List<PublishedTable> publishedTables, Set<String> names) {
-        return schema.pendingNames().stream()
-                .map(name -> BindingRegistry.formatName(MysqlTable.MIRRORED_SCHEMA_NAME, name))
-                .collect(Collectors.toSet());
-    }
-
-    @Override
-    public long readClockMicros() {
-        return Math.max(tables.log.getTimestamp(), tables.getHeartbeatMicros() + 1);
     }
 
     /** Runs until the session ends. */

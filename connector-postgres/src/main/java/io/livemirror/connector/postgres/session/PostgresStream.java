@@ -5,8 +5,8 @@ import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.runtime.read.TableReader;
 import io.livemirror.connector.runtime.schema.TableMapping;
-import io.livemirror.connector.runtime.session.ChangeStream;
 import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.session.LoadingStream;
 import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
@@ -14,7 +14,7 @@ import java.sql.SQLException;
 import java.util.function.LongSupplier;
 
 /** A slot's stream, and the readings of the catalog that supply the DDL which it omits. */
-final class PostgresStream implements ChangeStream {
+final class PostgresStream implements LoadingStream {
     private final PostgresContext context;
     private final ReplicationStream stream;
     private final String publicationName;

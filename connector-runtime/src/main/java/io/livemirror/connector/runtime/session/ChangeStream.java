@@ -1,8 +1,5 @@
 package io.livemirror.connector.runtime.session;
 
-import io.livemirror.connector.runtime.read.TableReader;
-import io.livemirror.connector.runtime.schema.TableMapping;
-import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.function.LongSupplier;
@@ -24,9 +21,6 @@ public interface ChangeStream {
 
     /** Returns a checksum of the commit or the heartbeat that ends at {@code offset}. It is saved with the offset, to identify the history. */
     int getFingerprint(long offset);
-
-    /** Opens a reader whose connections belong to the load's {@code scope}. Its failure fails only that load. */
-    TableReader openTableReader(TableMapping mapping, TableSchema schema, SessionScope scope) throws SQLException;
 
     /** Lets the database discard its log up to {@code confirmableOffset}, unless that is 0. It can run until the session ends. */
     default void confirmPositions(LongSupplier confirmableOffset) throws SQLException, InterruptedException {}

@@ -42,4 +42,9 @@ public interface DatabaseSession {
     default @Nullable String findProblem() {
         return null;
     }
+
+    /** Returns what a running stream leaves out of its tables and how to fix that, or null. Any thread may call it. */
+    default @Nullable String findTableProblem() {
+        return null;
+    }
 }

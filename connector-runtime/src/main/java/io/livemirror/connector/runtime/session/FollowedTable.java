@@ -47,6 +47,8 @@ public final class FollowedTable {
     /** Whether too many rows have lacked their large values since the last load. A load without chunks has them under the old key. */
     boolean requiresWholeLoad;
 
+    int invalidationCount;
+
     private long retryDelayNanos;
     private long retryNanos = System.nanoTime();
 
@@ -61,6 +63,15 @@ public final class FollowedTable {
     /** Returns the mirrored table, which each table that receives changes has. */
     public TableSchema getSchema() {
         return Objects.requireNonNull(schema);
+    }
+
+    /** Returns how often the session has discarded the table's rows. */
+    public int getInvalidationCount() {
+        return invalidationCount;
+    }
+
+    public boolean hasFailed() {
+        return failure != null;
     }
 
     public boolean isLoading() {

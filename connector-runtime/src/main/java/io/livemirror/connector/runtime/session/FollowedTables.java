@@ -390,6 +390,7 @@ public final class FollowedTables {
         }
         table.cancelLoad();
         setPrefix(table, null);
+        table.invalidationCount++;
         LOGGER.info(
                 "Table {} of source {} must be loaded: {}",
                 table.mapping.source().formatName(),
@@ -454,7 +455,7 @@ public final class FollowedTables {
         }
     }
 
-    void completeLoad(FollowedTable table, TableSchema schema) {
+    public void completeLoad(FollowedTable table, TableSchema schema) {
         if (table.loadLookupMicros != 0) {
             guard.raiseValidFrom(List.of(schema.id()), getMicrosAfter(table.loadLookupMicros));
             table.loadLookupMicros = 0;

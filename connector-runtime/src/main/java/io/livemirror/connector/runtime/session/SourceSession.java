@@ -92,7 +92,9 @@ final class SourceSession {
                 context.sourceId(),
                 progress,
                 retainedLogBytes,
-                sessionError != null || current == null ? sessionError : current.getError());
+                sessionError != null || current == null
+                        ? sessionError
+                        : current.getError() != null ? current.getError() : database.findTableProblem());
     }
 
     private void followStream(LogWriter log) throws SQLException, IOException, InterruptedException {
@@ -117,7 +119,9 @@ final class SourceSession {
         scope.startThread(
                 context.formatThreadName("catalog"), () -> watchSource(stream, log, firstOffset, firstMicros));
         scope.startThread(context.formatThreadName("ranges"), new RangeDeleter(context, followed, scope)::deleteRanges);
-        scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed, stream));
+        if (stream instanceof LoadingStream loading) {
+            scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed, loading));
+        }
         stream.applyChanges();
     }
 
@@ -151,7 +155,7 @@ final class SourceSession {
         }
     }
 
-    private void loadTables(FollowedTables followed, ChangeStream stream)
+    private void loadTables(FollowedTables followed, LoadingStream stream)
             throws SQLException, IOException, InterruptedException {
         while (true) {
             if (followed.getUnloadedCount() > 0) {
@@ -167,7 +171,7 @@ final class SourceSession {
         }
     }
 
-    private @Nullable TableLoad startLoad(FollowedTables followed, ChangeStream stream) throws IOException {
+    private @Nullable TableLoad startLoad(FollowedTables followed, LoadingStream stream) throws IOException {
         FollowedTable table = followed.findTableToLoad();
         if (table == null || table.schema == null) {
             return null;

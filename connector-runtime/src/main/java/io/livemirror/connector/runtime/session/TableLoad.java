@@ -42,7 +42,7 @@ final class TableLoad {
     private volatile boolean isChunked;
     private final @Nullable LoadedPrefix savedPrefix;
     private final AtomicLong chunkRowCount = new AtomicLong();
-    private final ChangeStream stream;
+    private final LoadingStream stream;
     private final TableSchema schema;
     private final SessionScope scope = new SessionScope();
     private final ChangeSpool spool;
@@ -58,7 +58,7 @@ final class TableLoad {
             FollowedTables tables,
             SessionScope sessionScope,
             FollowedTable table,
-            ChangeStream stream)
+            LoadingStream stream)
             throws IOException {
         this.context = context;
         this.tables = tables;

@@ -29,6 +29,21 @@ public record PublishedColumn(
     public static final PublishedColumn TABLE_OID =
             new PublishedColumn(-6, "tableoid", 26, -1, DataType.BIGINT, null, "", List.of(), false);
 
+    /** Describes a column by its mirrored type alone. All integers share an OID, so that widening one counts as a change of a modifier. */
+    public static PublishedColumn createPlain(int number, String name, DataType type, @Nullable String missingValue) {
+        boolean isInteger = type.kind().isInteger();
+        return new PublishedColumn(
+                number,
+                name,
+                (isInteger ? DataType.BIGINT : type).getOid(),
+                isInteger ? type.kind().getLength() : type.getTypeModifier(),
+                type,
+                missingValue,
+                "0",
+                List.of(),
+                false);
+    }
+
     PublishedColumn withNumber(int newNumber) {
         return new PublishedColumn(
                 newNumber, name, typeOid, typeModifier, type, missingValue, rowVersion, enumLabels, isComputed);

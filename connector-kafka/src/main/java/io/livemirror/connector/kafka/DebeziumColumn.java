@@ -1,0 +1,237 @@
+package io.livemirror.connector.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.DateTimes;
+import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of Debezium's schema.
+ *
+ * @param formatter converts a value other than null to the text of {@code type}
+ * @param problem why its values can differ from the database's and how to fix that, or null
+ */
+record DebeziumColumn(
+        String name,
+        DataType type,
+        Function<JsonNode, String> formatter,
+        @Nullable String problem) {
+    private static final String UNAVAILABLE = "__debezium_unavailable_value";
+    private static final String UNAVAILABLE_BASE64 = Base64.getEncoder().encodeToString(UNAVAILABLE.getBytes(UTF_8));
+    private static final String UNAVAILABLE_NUMBERS =
+            Arrays.toString(UNAVAILABLE.getBytes(UTF_8)).replace(" ", "");
+    private static final String PARAMETER_PREFIX = "__debezium.source.column.";
+    private static final int MAX_NUMERIC_PRECISION = 1000;
+    private static final long MIN_INFINITE_TIMESTAMP = 9_223_372_036_825_200_000L;
+    private static final Pattern INTERVAL = Pattern.compile("P(.*)Y(.*)M(.*)DT(.*)H(.*)M(.*)S");
+
+    static DebeziumColumn parse(JsonNode field, boolean isMysql) {
+        String name = field.path("field").asText();
+        JsonNode parameters = field.path("parameters");
+        String typeName = parameters.path(PARAMETER_PREFIX + "type").asText();
+        try {
+            requireSetting(!typeName.isEmpty(), "column.propagate.source.type=.*");
+            int length = parameters.path(PARAMETER_PREFIX + "length").asInt();
+            int scale = parameters.path(PARAMETER_PREFIX + "scale").asInt();
+            String logicalName = field.path("name").asText().replaceFirst("^io\\.debezium\\.\\w+\\.", "");
+            DataType type = logicalName.startsWith("Enum")
+                    ? DataType.TEXT
+                    : isMysql ? mapMysqlType(typeName, length, scale) : mapPostgresType(typeName, length, scale);
+            return new DebeziumColumn(
+                    name,
+                    type,
+                    selectFormatter(type, typeName, field.path("type").asText(), logicalName),
+                    null);
+        } catch (LivemirrorException exception) {
+            return new DebeziumColumn(name, DataType.TEXT, JsonNode::asText, exception.getMessage());
+        }
+    }
+
+    /** Returns whether {@code value} stands for a large value that an update in PostgreSQL has left unchanged. */
+    boolean isUnavailable(JsonNode value) {
+        if (value.isArray()) {
+            return value.size() == 1
+                    ? UNAVAILABLE.equals(value.get(0).textValue())
+                    : value.size() == UNAVAILABLE.length() && value.toString().equals(UNAVAILABLE_NUMBERS);
+        }
+        return (type.kind() == TypeKind.BYTEA ? UNAVAILABLE_BASE64 : UNAVAILABLE).equals(value.textValue());
+    }
+
+    private static DataType mapPostgresType(String typeName, int length, int scale) {
+        return switch (typeName) {
+            case "BOOL" -> DataType.BOOLEAN;
+            case "INT2", "SMALLSERIAL" -> DataType.SMALLINT;
+            case "INT4", "SERIAL" -> DataType.INTEGER;
+            case "INT8", "BIGSERIAL", "OID" -> DataType.BIGINT;
+            case "FLOAT4" -> DataType.REAL;
+            case "FLOAT8" -> DataType.DOUBLE;
+            case "NUMERIC" ->
+                length == 0 || length > MAX_NUMERIC_PRECISION || scale < 0 || scale > length
+                        ? DataType.NUMERIC
+                        : DataType.ofNumeric(length, scale);
+            case "VARCHAR", "BPCHAR" ->
+                new DataType(
+                        typeName.equals("VARCHAR") ? TypeKind.VARCHAR : TypeKind.CHAR,
+                        length <= 0 || length == Integer.MAX_VALUE ? DataType.UNSPECIFIED : length,
+                        0);
+            case "TEXT",
+                    "CITEXT",
+                    "BYTEA",
+                    "DATE",
+                    "TIME",
+                    "TIMESTAMP",
+                    "TIMESTAMPTZ",
+                    "INTERVAL",
+                    "UUID",
+                    "JSON",
+                    "JSONB",
+                    "INET",
+                    "CIDR" -> DataType.of(TypeKind.valueOf(typeName));
+            case "_INT4", "_INT8", "_TEXT", "_VARCHAR" ->
+                DataType.ofArray(mapPostgresType(typeName.substring(1), 0, 0));
+            default -> throw createTypeError(typeName);
+        };
+    }
+
+    /** A snapshot has only 6 digits of a FLOAT, and neither a snapshot nor the stream has the YEAR 0. */
+    private static DataType mapMysqlType(String typeName, int length, int scale) {
+        return switch (typeName.replace(" ZEROFILL", "").replace("INTEGER", "INT")) {
+            case "TINYINT", "TINYINT UNSIGNED", "SMALLINT" -> DataType.SMALLINT;
+            case "SMALLINT UNSIGNED", "MEDIUMINT", "MEDIUMINT UNSIGNED", "INT" -> DataType.INTEGER;
+            case "INT UNSIGNED", "BIGINT" -> DataType.BIGINT;
+            case "BIGINT UNSIGNED" -> DataType.ofNumeric(20, 0);
+            case "DECIMAL", "DECIMAL UNSIGNED", "NUMERIC" -> DataType.ofNumeric(length, scale);
+            case "DOUBLE", "DOUBLE PRECISION" -> DataType.DOUBLE;
+            case "DATE" -> DataType.DATE;
+            case "DATETIME" -> DataType.TIMESTAMP;
+            case "TIMESTAMP" -> DataType.TIMESTAMPTZ;
+            case "TIME" -> DataType.INTERVAL;
+            case "CHAR", "VARCHAR" -> new DataType(TypeKind.VARCHAR, Math.max(length, 1), 0);
+            case "TINYTEXT", "TEXT", "MEDIUMTEXT", "LONGTEXT" -> DataType.TEXT;
+            case "BINARY", "VARBINARY", "TINYBLOB", "BLOB", "MEDIUMBLOB", "LONGBLOB" -> DataType.BYTEA;
+            case "JSON" -> DataType.JSONB;
+            case String name when name.equals("BIT") && length <= 1 -> DataType.BOOLEAN;
+            default -> throw createTypeError(typeName);
+        };
+    }
+
+    private static Function<JsonNode, String> selectFormatter(
+            DataType type, String typeName, String encoding, String logicalName) {
+        switch (type.kind()) {
+            case NUMERIC -> {
+                if (typeName.startsWith("BIGINT")) {
+                    requireSetting(encoding.equals("bytes"), "bigint.unsigned.handling.mode=precise");
+                    return value -> value.isNumber()
+                            ? value.asText()
+                            : new BigInteger(Base64.getDecoder().decode(value.asText())).toString();
+                }
+                requireSetting(encoding.equals("string"), "decimal.handling.mode=string");
+                return value -> value.asText().replace("POSITIVE_", "").replace("NEGATIVE_", "-");
+            }
+            case REAL -> {
+                // The mirrored column can be a double, in which the shortest text of a real denotes another value.
+                return value -> Double.toString(Float.parseFloat(value.asText()));
+            }
+            case BYTEA -> {
+                requireSetting(encoding.equals("bytes"), "binary.handling.mode=bytes");
+                return value ->
+                        "\\x" + HexFormat.of().formatHex(Base64.getDecoder().decode(value.asText()));
+            }
+            case ARRAY -> {
+                return value -> value.valueStream()
+                        .map(element -> element.isNull()
+                                ? "NULL"
+                                : '"' + element.asText().replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+                        .collect(Collectors.joining(",", "{", "}"));
+            }
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
+                return selectTimeFormatter(typeName, logicalName);
+            }
+            default -> {
+                requireSetting(!type.kind().isInteger() || encoding.startsWith("int"), "converters to none");
+                return JsonNode::asText;
+            }
+        }
+    }
+
+    private static Function<JsonNode, String> selectTimeFormatter(String typeName, String logicalName) {
+        return switch (logicalName) {
+            case "Date" ->
+                value -> formatTime(
+                        DataType.DATE,
+                        value.asLong() > DateTimes.MAX_DATE
+                                ? Long.MAX_VALUE
+                                : value.asLong() < DateTimes.MIN_DATE ? Long.MIN_VALUE : value.asLong());
+            case "Timestamp" -> value -> formatTimestamp(value.asLong(), 1000);
+            case "MicroTimestamp" -> value -> formatTimestamp(value.asLong(), 1);
+            case "ZonedTimestamp" -> value -> formatZonedTimestamp(value.asText());
+            case "Time" -> value -> formatTime(DataType.TIME, value.asLong() * 1000);
+            case "MicroTime" ->
+                value -> (value.asLong() < 0 ? "-" : "") + formatTime(DataType.TIME, Math.abs(value.asLong()));
+            case "Interval" ->
+                value -> INTERVAL.matcher(value.asText())
+                        .replaceFirst("$1 years $2 months $3 days $4 hours $5 minutes $6 seconds");
+            default ->
+                throw createSettingError(
+                        typeName.equals("INTERVAL")
+                                ? "interval.handling.mode=string"
+                                : "time.precision.mode to its default");
+        };
+    }
+
+    /** ISO 8601 gives a sign to a year outside 0 to 9999, and has a year 0. */
+    private static String formatZonedTimestamp(String text) {
+        if (text.endsWith("infinity") || (text.charAt(0) >= '1' && text.charAt(0) <= '9')) {
+            return text;
+        }
+        Instant instant = OffsetDateTime.parse(text).toInstant();
+        return formatTime(
+                DataType.TIMESTAMPTZ, TimeUnit.SECONDS.toMicros(instant.getEpochSecond()) + instant.getNano() / 1000);
+    }
+
+    private static String formatTimestamp(long count, long microsPerUnit) {
+        return formatTime(
+                DataType.TIMESTAMP,
+                count >= MIN_INFINITE_TIMESTAMP
+                        ? Long.MAX_VALUE
+                        : count <= -MIN_INFINITE_TIMESTAMP ? Long.MIN_VALUE : count * microsPerUnit);
+    }
+
+    private static String formatTime(DataType type, long value) {
+        return TextFormat.formatObject(type, value, ZoneOffset.UTC);
+    }
+
+    private static void requireSetting(boolean isSet, String setting) {
+        if (!isSet) {
+            throw createSettingError(setting);
+        }
+    }
+
+    private static LivemirrorException createSettingError(String setting) {
+        return new LivemirrorException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "is not sent exactly; set " + setting + " in Debezium");
+    }
+
+    private static LivemirrorException createTypeError(String typeName) {
+        return new LivemirrorException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "has the unsupported type " + typeName + "; add it to Debezium's column.exclude.list");
+    }
+}

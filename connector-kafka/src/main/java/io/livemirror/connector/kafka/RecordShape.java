@@ -1,0 +1,73 @@
+package io.livemirror.connector.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.cluster.catalog.BindingRegistry;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table as the schema of its records describes it.
+ *
+ * @param problem why the table cannot be followed and how to fix that, or null
+ */
+record RecordShape(
+        String schemaName,
+        String name,
+        boolean isMysql,
+        Map<String, DebeziumColumn> columns,
+        List<String> keyNames,
+        @Nullable String problem) {
+    /** {@code schema} and {@code source} are those of a record's value. */
+    static RecordShape parse(JsonNode schema, JsonNode source, JsonNode keySchema) {
+        String connectorName = source.path("connector").asText();
+        boolean isMysql = connectorName.equals("mysql");
+        String version = source.path("version").asText();
+        if (!(isMysql || connectorName.equals("postgresql")) || version.matches("([0-2]|3\\.[0-7])\\..*")) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a record comes from connector \"%s\" of version %s; use Debezium 3.8 or later for PostgreSQL or MySQL"
+                            .formatted(connectorName, version));
+        }
+        Map<String, DebeziumColumn> columns = new LinkedHashMap<>();
+        schema.path("fields")
+                .valueStream()
+                .filter(field -> field.path("field").asText().equals("after"))
+                .flatMap(field -> field.path("fields").valueStream())
+                .map(field -> DebeziumColumn.parse(field, isMysql))
+                .forEach(column -> columns.put(column.name(), column));
+        List<String> keyNames = keySchema
+                .path("fields")
+                .valueStream()
+                .map(field -> field.path("field").asText())
+                .toList();
+        String problem = keyNames.isEmpty() || !columns.keySet().containsAll(keyNames)
+                ? "has records without its primary key; add one, or add the table to excluded_tables"
+                : columns.values().stream()
+                        .filter(column -> keyNames.contains(column.name()) && column.problem() != null)
+                        .map(column -> "has key column \"" + column.name() + "\", which " + column.problem())
+                        .findFirst()
+                        .orElse(null);
+        return new RecordShape(
+                isMysql ? "public" : source.path("schema").asText(),
+                source.path("table").asText(),
+                isMysql,
+                columns,
+                keyNames,
+                problem);
+    }
+
+    String formatName() {
+        return BindingRegistry.formatName(schemaName, name);
+    }
+
+    List<String> listColumnProblems() {
+        return columns.values().stream()
+                .filter(column -> column.problem() != null)
+                .map(column -> "column \"%s\" of table %s %s".formatted(column.name(), formatName(), column.problem()))
+                .toList();
+    }
+}

@@ -1,0 +1,97 @@
+package io.livemirror.connector.kafka;
+
+import io.livemirror.cluster.connector.ConnectorFactory;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.ddl.ExcludedTables;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/** Serves {@code source check}. It reads the topics' settings and last records, because Debezium's own configuration is not in them. */
+final class TopicChecker {
+    /** A partition's last record can be a tombstone or a transaction marker. */
+    private static final int SAMPLE_RECORD_COUNT = 3;
+
+    private static final Duration FETCH_TIMEOUT = Duration.ofMillis(100);
+    private static final int MAX_FETCH_COUNT = 150;
+    private static final long MAX_IDLE_MILLIS = 10_000;
+
+    private TopicChecker() {}
+
+    static ConnectorFactory.CheckReport checkTopics(KafkaCluster cluster, Map<String, String> options) {
+        Set<String> excludedNames = ExcludedTables.parseNames(options);
+        Set<String> tableNames = new HashSet<>();
+        Set<String> problems = new TreeSet<>();
+        List<String> warnings = new ArrayList<>(
+                List.of(
+                        "the topics do not show whether Debezium has skipped.operations=none, include.unknown.datatypes=true and, for MySQL, enable.time.adjuster=false; the mirror assumes them"));
+        try (KafkaConsumer<byte[], byte[]> consumer = cluster.openConsumer()) {
+            for (TopicRecord sample : readLastRecords(cluster, consumer)) {
+                if (sample.shape() != null
+                        && !excludedNames.contains(sample.shape().formatName())) {
+                    tableNames.add(sample.shape().formatName());
+                    problems.addAll(sample.shape().listColumnProblems());
+                    if (sample.shape().problem() != null) {
+                        problems.add("table " + sample.shape().formatName() + " "
+                                + sample.shape().problem());
+                    }
+                }
+                if (!sample.isSnapshotRow()
+                        && sample.parseCommitId().millis() < System.currentTimeMillis() - MAX_IDLE_MILLIS
+                        && sample.shape() == null) {
+                    warnings.add(
+                            "the last transaction is over 10 s old, and the cluster's snapshot advances only with transactions; set heartbeat.interval.ms=10 and a heartbeat.action.query that updates a captured table");
+                }
+            }
+            Optional.ofNullable(cluster.findRetentionProblem(consumer, System.currentTimeMillis()))
+                    .ifPresent(problems::add);
+        } catch (LivemirrorException exception) {
+            problems.add(exception.getMessage());
+        } catch (KafkaException exception) {
+            throw cluster.convertFailure(exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new LivemirrorException(SqlState.QUERY_CANCELED, "the check was interrupted", exception);
+        }
+        return new ConnectorFactory.CheckReport(tableNames.size(), List.copyOf(problems), warnings);
+    }
+
+    /** Returns the newest record of each topic, other than a truncation. */
+    private static Collection<TopicRecord> readLastRecords(
+            KafkaCluster cluster, KafkaConsumer<byte[], byte[]> consumer) {
+        Set<TopicPartition> partitions = cluster.listPartitions(consumer);
+        Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(partitions);
+        Map<TopicPartition, Long> endOffsets = new HashMap<>(consumer.endOffsets(partitions));
+        consumer.assign(partitions);
+        endOffsets.forEach((partition, end) -> consumer.seek(
+                partition, Math.max(firstOffsets.getOrDefault(partition, 0L), end - SAMPLE_RECORD_COUNT)));
+        Map<String, ConsumerRecord<byte[], byte[]>> newestByTopic = new TreeMap<>();
+        for (int fetchCount = 0; !endOffsets.isEmpty() && fetchCount < MAX_FETCH_COUNT; fetchCount++) {
+            for (ConsumerRecord<byte[], byte[]> raw : consumer.poll(FETCH_TIMEOUT)) {
+                if (raw.value() != null) {
+                    newestByTopic.merge(
+                            raw.topic(), raw, (old, next) -> next.timestamp() >= old.timestamp() ? next : old);
+                }
+            }
+            endOffsets.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
+        }
+        return newestByTopic.values().stream()
+                .flatMap(raw -> Stream.ofNullable(new RecordParser(cluster).parseRecord(raw)))
+                .filter(sample -> !sample.getOperation().equals("t"))
+                .toList();
+    }
+}

@@ -1,0 +1,358 @@
+package io.livemirror.connector.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.connector.runtime.session.ConnectorContext;
+import io.livemirror.connector.runtime.session.FollowedTable;
+import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.runtime.table.TableHierarchy;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.protocol.change.ChangeBatchBuilder;
+import io.livemirror.protocol.change.ChangeRow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the source's tables from the schemas of their records, and writes their rows. Only a snapshot has the values of a new column
+ * in the existing rows, so one that appears later is left out until the next. Callers hold the lock.
+ */
+final class TopicTables {
+    static final String SNAPSHOT_REMEDY = "restart Debezium once with snapshot.mode=always";
+
+    /** The mirrored column of each of a shape's columns that fills one. {@code table} is null if there is no mirrored table. */
+    private record Target(@Nullable FollowedTable table, List<DebeziumColumn> columns, int[] columnIndexes) {}
+
+    private final ConnectorContext context;
+    private final FollowedTables tables;
+    private final Map<String, PublishedTable> definitions = new TreeMap<>();
+    private final IdentityHashMap<RecordShape, Target> targets = new IdentityHashMap<>();
+    private final Map<String, String> problemsByName = new ConcurrentSkipListMap<>();
+
+    /** The tables that the current snapshot has written, each with {@link FollowedTable#getInvalidationCount} at that time. */
+    private final Map<FollowedTable, Integer> filledTables = new HashMap<>();
+
+    private final Map<String, String> topicsByName = new HashMap<>();
+    private final Set<String> snapshotNames = new HashSet<>();
+    private boolean isLoading;
+    private long targetRevision = -1;
+    private long reconciledVersion = -1;
+
+    /** The old key of an update whose new row follows. */
+    private @Nullable ChangeRow pendingKey;
+
+    TopicTables(ConnectorContext context, FollowedTables tables) {
+        this.context = context;
+        this.tables = tables;
+        tables.getSourceTablesByOid()
+                .values()
+                .forEach(table -> definitions.put(table.formatName(), applyBinding(table)));
+    }
+
+    /** Returns why columns are left out, or null. Any thread may call it. */
+    @Nullable
+    String findProblem() {
+        return problemsByName.isEmpty()
+                ? null
+                : String.join("; ", problemsByName.values()) + "; then " + SNAPSHOT_REMEDY;
+    }
+
+    boolean isLoading() {
+        return isLoading;
+    }
+
+    void beginSnapshot() {
+        isLoading = true;
+        filledTables.clear();
+        snapshotNames.clear();
+        problemsByName.clear();
+        reconcileTables();
+        listTables().forEach(table -> tables.invalidateTable(table, "Debezium has taken a snapshot"));
+    }
+
+    /** Returns false if a change of the mirrored tables has discarded rows of the snapshot, which must then be read again. */
+    boolean endSnapshot() {
+        followCatalog();
+        if (listTables().stream()
+                .anyMatch(table ->
+                        snapshotNames.contains(table.getMapping().source().formatName())
+                                && filledTables.getOrDefault(table, -1) != table.getInvalidationCount())) {
+            return false;
+        }
+        listTables().forEach(table -> tables.completeLoad(table, table.getSchema()));
+        isLoading = false;
+        return true;
+    }
+
+    void followCatalog() {
+        if (tables.needsReconciliation() || context.catalogs().getCatalog().definitionVersion() != reconciledVersion) {
+            reconcileTables();
+            failUnloadedTables();
+        }
+    }
+
+    /** A snapshot of single tables has no position among the transactions. It adds nothing to a table that is followed already. */
+    void skipUnorderedRow(TopicRecord row) {
+        if (!definitions.containsKey(row.getShape().formatName())) {
+            getTarget(row);
+        }
+    }
+
+    @Nullable
+    FollowedTable findWritableTable(TopicRecord change) {
+        FollowedTable table = getTarget(change).table;
+        return table != null && (isLoading || table.getMapping().isLoaded()) ? table : null;
+    }
+
+    void applyChange(TopicRecord change) {
+        ChangeRow oldKey = pendingKey;
+        pendingKey = null;
+        FollowedTable table = findWritableTable(change);
+        if (table == null) {
+            return;
+        }
+        try {
+            tables.recordChange(table);
+            ChangeBatchBuilder batch = tables.log.getTransaction();
+            if (change.getOperation().equals("t")) {
+                batch.truncate(table.getSchema());
+            } else if (change.startsKeyUpdate()) {
+                pendingKey = convertRow(change, table, "before");
+            } else if (change.getOperation().equals("d")) {
+                batch.delete(convertRow(change, table, "before"));
+            } else {
+                writeRow(change, oldKey, convertRow(change, table, "after"), batch);
+            }
+        } catch (LivemirrorException exception) {
+            failTable(
+                    change.getShape(),
+                    "has a row that cannot be stored: " + exception.getMessage() + "; correct that row, and "
+                            + SNAPSHOT_REMEDY);
+        }
+    }
+
+    /** Makes the table fail until the next snapshot. */
+    void failTable(RecordShape shape, String problem) {
+        PublishedTable old = Objects.requireNonNull(definitions.get(shape.formatName()));
+        definitions.put(
+                shape.formatName(), createTable(old, old.columns(), old.keyNames(), problem, old.unpublishedNames()));
+        reconcileTables();
+    }
+
+    private void writeRow(TopicRecord change, @Nullable ChangeRow oldKey, ChangeRow row, ChangeBatchBuilder batch) {
+        ChangeRow key = oldKey == null ? row : oldKey;
+        boolean isComplete = Arrays.stream(getTarget(change).columnIndexes).noneMatch(row::isOmitted);
+        if (isLoading && isComplete && !change.isSnapshotRow()) {
+            // The snapshot can include the first transactions after it.
+            batch.delete(key);
+            batch.delete(row);
+            batch.insert(row);
+        } else if (oldKey != null || !isComplete || change.getOperation().equals("u")) {
+            batch.update(key, row);
+        } else {
+            batch.insert(row);
+        }
+    }
+
+    private ChangeRow convertRow(TopicRecord change, FollowedTable table, String imageName) {
+        Target target = getTarget(change);
+        JsonNode image = change.payload().path(imageName);
+        boolean mayOmitValues = !change.getShape().isMysql() && !change.isSnapshotRow();
+        ChangeRow row = new ChangeRow(table.getSchema());
+        for (int index = 0; index < target.columnIndexes.length; index++) {
+            DebeziumColumn column = target.columns.get(index);
+            JsonNode value = image.path(column.name());
+            int columnIndex = target.columnIndexes[index];
+            if (value.isNull() || value.isMissingNode()) {
+                row.setNull(columnIndex);
+            } else if (imageName.equals("before")
+                    ? change.getShape().keyNames().contains(column.name())
+                    : !(mayOmitValues && column.isUnavailable(value))) {
+                row.setText(columnIndex, column.formatter().apply(value));
+            }
+        }
+        return row;
+    }
+
+    private Target getTarget(TopicRecord change) {
+        RecordShape shape = change.getShape();
+        Target target = targetRevision == tables.getRevision() ? targets.get(shape) : null;
+        if (target == null) {
+            // A truncation has no key, and a table that it introduces has no rows.
+            if (!change.getOperation().equals("t")) {
+                followShape(shape, change.getOperation().equals("c"));
+                String firstTopic = topicsByName.computeIfAbsent(
+                        shape.formatName(), _ -> change.raw().topic());
+                if (!firstTopic.equals(change.raw().topic())) {
+                    failTable(
+                            shape,
+                            "has rows in the topics %s and %s; give each database its own connector"
+                                    .formatted(firstTopic, change.raw().topic()));
+                }
+            }
+            if (targetRevision != tables.getRevision() || change.getOperation().equals("t")) {
+                targets.clear();
+                targetRevision = tables.getRevision();
+            }
+            target = createTarget(shape);
+            targets.put(shape, target);
+        }
+        return target;
+    }
+
+    private Target createTarget(RecordShape shape) {
+        PublishedTable definition = definitions.get(shape.formatName());
+        if (definition == null || tables.findTables(definition.oid()).isEmpty()) {
+            return new Target(null, List.of(), new int[0]);
+        }
+        FollowedTable table = tables.findTables(definition.oid()).getFirst();
+        List<PublishedColumn> filled = table.getMapping().listFilledColumns(table.getSchema()).stream()
+                .filter(column -> shape.columns().containsKey(column.name()))
+                .toList();
+        return new Target(
+                table,
+                filled.stream()
+                        .map(column -> Objects.requireNonNull(shape.columns().get(column.name())))
+                        .toList(),
+                filled.stream()
+                        .mapToInt(column -> table.getSchema()
+                                .findColumnIndex(table.getMapping().findFilledColumnId(column.number())))
+                        .toArray());
+    }
+
+    /** After the snapshot, a table whose first record is an insert counts as new or as empty until then. */
+    private void followShape(RecordShape shape, boolean isInsert) {
+        String name = shape.formatName();
+        PublishedTable old = definitions.get(name);
+        boolean isFirst = isLoading ? snapshotNames.add(name) : old == null;
+        PublishedTable definition = deriveDefinition(old, shape, isFirst);
+        if (!definition.equals(old)) {
+            definitions.put(name, definition);
+            reconcileTables();
+        }
+        for (FollowedTable table : tables.findTables(definition.oid())) {
+            if (isFirst && isLoading) {
+                filledTables.put(table, table.getInvalidationCount());
+            } else if (isFirst && isInsert) {
+                tables.completeLoad(table, table.getSchema());
+            }
+            List<String> problems = new ArrayList<>(shape.listColumnProblems());
+            if (problems.size() < definition.unpublishedNames().size()) {
+                problems.add(
+                        "table %s has new columns %s, whose values in its existing rows are unknown; finish the migration"
+                                .formatted(name, definition.unpublishedNames()));
+            }
+            problemsByName.compute(name, (_, _) -> problems.isEmpty() ? null : String.join("; ", problems));
+        }
+        failUnloadedTables();
+    }
+
+    private PublishedTable deriveDefinition(@Nullable PublishedTable previous, RecordShape shape, boolean isFirst) {
+        int newOid = Math.max(
+                PublishedTable.FIRST_USER_OID,
+                definitions.values().stream()
+                                .mapToInt(PublishedTable::oid)
+                                .max()
+                                .orElse(0)
+                        + 1);
+        PublishedTable old = previous == null
+                ? PublishedTable.createPlain(newOid, shape.schemaName(), shape.name(), List.of(), List.of(), null, 0, 0)
+                : previous;
+        List<PublishedColumn> columns = new ArrayList<>();
+        List<String> omittedNames = new ArrayList<>();
+        int maxNumber = old.maxColumnNumber();
+        for (DebeziumColumn column : shape.columns().values()) {
+            PublishedColumn known = old.columns().stream()
+                    .filter(other -> other.name().equals(column.name()))
+                    .findFirst()
+                    .orElse(null);
+            if (column.problem() != null || (known == null && !isFirst)) {
+                omittedNames.add(column.name());
+            } else {
+                columns.add(PublishedColumn.createPlain(
+                        known == null ? ++maxNumber : known.number(), column.name(), column.type(), null));
+            }
+        }
+        String problem = isFirst
+                ? shape.problem()
+                : shape.keyNames().equals(old.keyNames())
+                        ? old.keyProblem()
+                        : "has another key than in its snapshot; " + SNAPSHOT_REMEDY;
+        return createTable(old, columns, shape.keyNames(), problem, omittedNames);
+    }
+
+    /** The catalog can have followed a dropped or widened column whose transaction was not saved. Reverting that would discard rows. */
+    private PublishedTable applyBinding(PublishedTable saved) {
+        TableBinding binding = context.catalogs().getCatalog().bindings().origins().values().stream()
+                .map(origin -> origin.findBinding(context.sourceId()))
+                .filter(candidate ->
+                        candidate != null && candidate.name().equals(saved.formatName()) && candidate.problem() == null)
+                .findFirst()
+                .orElse(null);
+        if (binding == null) {
+            return saved;
+        }
+        List<PublishedColumn> columns = saved.columns().stream()
+                .flatMap(column -> binding.columns().stream()
+                        .filter(bound -> bound.name().equals(column.name()))
+                        .map(bound -> PublishedColumn.createPlain(column.number(), column.name(), bound.type(), null)))
+                .toList();
+        return createTable(saved, columns, saved.keyNames(), saved.keyProblem(), saved.unpublishedNames());
+    }
+
+    private static PublishedTable createTable(
+            PublishedTable old,
+            List<PublishedColumn> columns,
+            List<String> keyNames,
+            @Nullable String problem,
+            List<String> omittedNames) {
+        int maxNumber = columns.stream().mapToInt(PublishedColumn::number).reduce(old.maxColumnNumber(), Math::max);
+        return new PublishedTable(
+                old.oid(),
+                old.schemaName(),
+                old.name(),
+                false,
+                columns,
+                keyNames,
+                problem,
+                0,
+                "",
+                Map.of(),
+                Map.of(),
+                false,
+                omittedNames,
+                TableHierarchy.NONE,
+                maxNumber);
+    }
+
+    private void reconcileTables() {
+        reconciledVersion = context.catalogs().getCatalog().definitionVersion();
+        List<PublishedTable> current = List.copyOf(definitions.values());
+        tables.reconcileAtStreamPosition(() -> current);
+    }
+
+    private void failUnloadedTables() {
+        for (FollowedTable table : listTables()) {
+            if (!isLoading && !table.getMapping().isLoaded() && !table.hasFailed()) {
+                tables.failTable(table, "it needs all its rows again; " + SNAPSHOT_REMEDY);
+            }
+        }
+    }
+
+    private List<FollowedTable> listTables() {
+        return definitions.values().stream()
+                .flatMap(definition -> tables.findTables(definition.oid()).stream())
+                .toList();
+    }
+}
