@@ -8,6 +8,7 @@ import io.livemirror.connector.runtime.read.TableReader;
 import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.session.FollowedTables;
 import io.livemirror.connector.runtime.session.LoadingStream;
+import io.livemirror.connector.runtime.session.PendingTableRecorder;
 import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
