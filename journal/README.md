@@ -95,3 +95,5 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A row policy is a hidden view, bound below a barrier](decisions/row-policies.md)
 - [Full-size runs during the work on 0.5.0](decisions/runs-of-0.5.0.md)
 - [One runtime for all connectors](decisions/connector-runtime.md)
+- [The MySQL connector](decisions/mysql-connector.md)
+- [The Kafka connector](decisions/kafka-connector.md)

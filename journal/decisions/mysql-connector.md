@@ -19,6 +19,12 @@ MySQL has no exported snapshot, no slot, no ids for tables or columns, and a pos
 | Prepared XA rows | Memory, and otherwise the binary log again | Storing them costs an object write per transaction, and misses those prepared before the source. |
 | `0000-00-00` | `-infinity` keeps the order, and differs from NULL. | Failing the table would exclude many old schemas. |
 
+## Development figures
+
+One run, with MySQL 8.4 (no syncs) and three nodes of 2 GiB on four cores of a busy machine, and a table of 2 million rows with 7 columns. The load took 11.5 s.
+At 73,000 updates a second in transactions of 20, for 20 s, a sampled snapshot was 12 ms old at the median and 27 ms at p99. The connector's threads used 2.5 CPU seconds
+per million changes. The first 10 s, which compile the code, had a p99 of 107 ms. Four shards and 292,000 changes a second were not run.
+
 ## Wrong guesses
 
 - A `bigint unsigned` below 2^63 was passed as a long to a `numeric(20,0)`, which is stored as bytes. The test of extreme values found it.

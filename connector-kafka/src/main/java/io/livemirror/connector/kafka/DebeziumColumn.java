@@ -134,41 +134,36 @@ record DebeziumColumn(
 
     private static Function<JsonNode, String> selectFormatter(
             DataType type, String typeName, String encoding, String logicalName) {
-        switch (type.kind()) {
+        return switch (type.kind()) {
             case NUMERIC -> {
                 if (typeName.startsWith("BIGINT")) {
                     requireSetting(encoding.equals("bytes"), "bigint.unsigned.handling.mode=precise");
-                    return value -> value.isNumber()
+                    yield value -> value.isNumber()
                             ? value.asText()
                             : new BigInteger(Base64.getDecoder().decode(value.asText())).toString();
                 }
                 requireSetting(encoding.equals("string"), "decimal.handling.mode=string");
-                return value -> value.asText().replace("POSITIVE_", "").replace("NEGATIVE_", "-");
+                yield value -> value.asText().replace("POSITIVE_", "").replace("NEGATIVE_", "-");
             }
-            case REAL -> {
-                // The mirrored column can be a double, in which the shortest text of a real denotes another value.
-                return value -> Double.toString(Float.parseFloat(value.asText()));
-            }
+            // The mirrored column can be a double, in which the shortest text of a real denotes another value.
+            case REAL -> value -> Double.toString(Float.parseFloat(value.asText()));
             case BYTEA -> {
                 requireSetting(encoding.equals("bytes"), "binary.handling.mode=bytes");
-                return value ->
+                yield value ->
                         "\\x" + HexFormat.of().formatHex(Base64.getDecoder().decode(value.asText()));
             }
-            case ARRAY -> {
-                return value -> value.valueStream()
+            case ARRAY ->
+                value -> value.valueStream()
                         .map(element -> element.isNull()
                                 ? "NULL"
                                 : '"' + element.asText().replace("\\", "\\\\").replace("\"", "\\\"") + '"')
                         .collect(Collectors.joining(",", "{", "}"));
-            }
-            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
-                return selectTimeFormatter(typeName, logicalName);
-            }
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> selectTimeFormatter(typeName, logicalName);
             default -> {
                 requireSetting(!type.kind().isInteger() || encoding.startsWith("int"), "converters to none");
-                return JsonNode::asText;
+                yield JsonNode::asText;
             }
-        }
+        };
     }
 
     private static Function<JsonNode, String> selectTimeFormatter(String typeName, String logicalName) {

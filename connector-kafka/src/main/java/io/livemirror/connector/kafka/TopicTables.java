@@ -246,6 +246,10 @@ final class TopicTables {
                 filledTables.put(table, table.getInvalidationCount());
             } else if (isFirst && isInsert) {
                 tables.completeLoad(table, table.getSchema());
+            } else if (isLoading
+                    && filledTables.getOrDefault(table, -1) != table.getInvalidationCount()
+                    && !definition.equals(old)) {
+                failTable(shape, "has another type than in its snapshot; " + SNAPSHOT_REMEDY);
             }
             List<String> problems = new ArrayList<>(shape.listColumnProblems());
             if (problems.size() < definition.unpublishedNames().size()) {

@@ -56,8 +56,8 @@ class KafkaSourceTest extends KafkaTestBase {
                             .requireFailure())
                     .contains("Authentication failed")
                     .doesNotContain("wrong");
-            cluster.execute(
-                    "CREATE SOURCE %s FROM KAFKA '%s'".formatted(shards.get(0).name(), secureUrl));
+            cluster.execute(formatCreateSource(shards.get(0))
+                    .replace(kafka.formatUrl(shards.get(0).name()), secureUrl));
             cluster.execute(formatCreateSource(shards.get(1)));
             cluster.execute(shards.get(2).formatCreateSource());
             cluster.execute(shards.get(3).formatCreateSource());
@@ -72,10 +72,10 @@ class KafkaSourceTest extends KafkaTestBase {
                             "TRUNCATE item");
             shards.get(1).execute(MYSQL_ROWS.formatted(2), "TRUNCATE item");
             waitUntil(() -> assertThat(queryMirror("SELECT count(*) FROM item")).containsExactly("2"));
-            assertEqualAfterLoad(
-                    shards.get(0), "SELECT id, n, m, f, d, day, ts, ms, tz AT TIME ZONE 'UTC', t, t3, span FROM typed");
+
             for (SourceShard shard : shards) {
-                assertThat(compareSource(shard).requireSuccess()).doesNotContain("lacks", "not mirrored");
+                assertThat(compareSource(shard).requireSuccess())
+                        .matches("(public.heartbeat: not mirrored\n|public.\\w+: equal; [^;]*\n)+");
             }
             cluster.execute("DROP SOURCE " + shards.get(2).name());
         }

@@ -85,6 +85,7 @@ abstract class KafkaTestBase extends SourceTestBase {
     }
 
     String formatCreateSource(SourceShard shard) {
-        return "CREATE SOURCE %s FROM KAFKA '%s'".formatted(shard.name(), kafka.formatUrl(shard.name()));
+        return "CREATE SOURCE %s FROM KAFKA '%s' WITH (excluded_tables = 'heartbeat')"
+                .formatted(shard.name(), kafka.formatUrl(shard.name()));
     }
 }

@@ -57,12 +57,6 @@ final class RangeReader implements TableReader {
     /** The end of the ranges that were handed out, or null once they cover the table. Guarded by this object's monitor. */
     private @Nullable List<String> claimedKey = List.of();
 
-    /** A query of the table. */
-    @FunctionalInterface
-    private interface TableQuery {
-        void runQuery() throws SQLException, IOException, InterruptedException;
-    }
-
     RangeReader(
             MysqlServer server,
             SchemaTracker schemas,

@@ -67,6 +67,9 @@ public final class FollowedTables {
     public final RowPurger purger;
     public final RevertibleDdl revertibleDdl;
 
+    /** Whether the stream is a {@link LoadingStream}. */
+    boolean hasTableLoads;
+
     private final ConnectorContext context;
     private SourceCheckpoint checkpoint;
     private final Map<String, FollowedTable> tablesByName = new TreeMap<>();
@@ -681,11 +684,15 @@ public final class FollowedTables {
         }
     }
 
-    private static boolean canContinueLoad(TableMapping old, TableMapping mapping) {
+    /** A {@link TableLoad} reads the columns that the table had at its start, but a stream that carries the rows follows each change. */
+    private boolean canContinueLoad(TableMapping old, TableMapping mapping) {
         return !old.isLoaded()
-                && old.layouts().equals(mapping.layouts())
-                && old.source().listKeyColumns().equals(mapping.source().listKeyColumns())
-                && old.staleColumnIds().equals(mapping.staleColumnIds())
+                && (!hasTableLoads
+                        || (old.layouts().equals(mapping.layouts())
+                                && old.source()
+                                        .listKeyColumns()
+                                        .equals(mapping.source().listKeyColumns())
+                                && old.staleColumnIds().equals(mapping.staleColumnIds())))
                 && Objects.equals(old.problem(), mapping.problem());
     }
 

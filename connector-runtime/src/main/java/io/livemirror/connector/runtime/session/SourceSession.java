@@ -102,6 +102,7 @@ final class SourceSession {
         FollowedTables followed = new FollowedTables(context, log, start);
         long firstMicros = followed.getHeartbeatMicros();
         ChangeStream stream = start.streamFactory().apply(followed);
+        followed.hasTableLoads = stream instanceof LoadingStream;
         log.setBatchGuard(stream::guardBatch);
         // The first position, and the start of every new table's load, precede the first heartbeat.
         log.commit(start.position());

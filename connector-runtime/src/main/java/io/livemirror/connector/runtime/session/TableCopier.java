@@ -52,9 +52,16 @@ final class TableCopier {
     }
 
     String describeProgress() {
-        return splitCount == 0
+        long finishedCount = finishedSplitCount.get();
+        if (splitCount == 0) {
+            return "";
+        }
+        String estimate = finishedCount == 0
                 ? ""
-                : ", %d rows, %d%%".formatted(copiedRowCount.get(), 100 * finishedSplitCount.get() / splitCount);
+                : ", about %.0f s left"
+                        .formatted(
+                                (System.nanoTime() - startNanos) / 1e9 * (splitCount - finishedCount) / finishedCount);
+        return ", %d rows, %d%%%s".formatted(copiedRowCount.get(), 100 * finishedCount / splitCount, estimate);
     }
 
     void copyRows(TableReader reader) throws SQLException, IOException, InterruptedException {
