@@ -44,7 +44,9 @@ public final class ValueValidator {
                 byte[] canonical = Money.fromBytes(data, start, length).toBytes();
                 yield Arrays.equals(canonical, 0, canonical.length, data, start, start + length);
             }
-            case INET, CIDR -> Utf8.isValidText(data, start, length) && isCanonicalText(type, data, start, length);
+            case INET, CIDR ->
+                (type.kind() == TypeKind.INET && CommonForms.isHostAddress(data, start, start + length))
+                        || (Utf8.isValidText(data, start, length) && isCanonicalText(type, data, start, length));
             case TEXT, VARCHAR, CITEXT, ENUM, OPAQUE -> isValidString(type, data, start, length);
             case CHAR ->
                 isValidString(type, data, start, length)
@@ -56,7 +58,10 @@ public final class ValueValidator {
                         && (isShortCanonicalNumeric(type, data, start, length)
                                 || isCanonical(type, data, start, length));
             case JSONB -> Utf8.isValidText(data, start, length) && JsonbValidator.isNormalized(data, start, length);
-            case JSON -> Utf8.isValidText(data, start, length) && isCanonical(type, data, start, length);
+            case JSON ->
+                Utf8.isValidText(data, start, length)
+                        && (CommonForms.isPlainJson(data, start, start + length)
+                                || isCanonical(type, data, start, length));
             default -> false;
         };
     }
@@ -91,6 +96,9 @@ public final class ValueValidator {
     /** An array is compared by its elements, so any text that parses will do. */
     private static boolean isValidArray(DataType type, byte[] data, int start, int length) {
         DataType elementType = type.withDetails(null).getElementType();
+        if (CommonForms.isFlatArray(elementType, data, start, start + length)) {
+            return true;
+        }
         try {
             ArrayText.visitElements(new String(data, start, length, UTF_8), element -> {
                 if (element != null) {
