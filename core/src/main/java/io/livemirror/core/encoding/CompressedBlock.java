@@ -31,7 +31,7 @@ public record CompressedBlock(BytesBlock codes, SymbolTable symbols) implements 
 
     @Override
     public int getByteLength(int rowIndex) {
-        return decodeRow(rowIndex).getByteLength(0);
+        return symbols.computeDecodedLength(codes.readBytes(rowIndex));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.livemirror.core.encoding;
 
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.memory.Layouts;
+import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -91,6 +92,22 @@ public final class SymbolTable {
             }
         }
         return position;
+    }
+
+    /** Returns the length of the value of {@code codes}. */
+    int computeDecodedLength(MemorySegment codes) {
+        int length = 0;
+        boolean isLiteral = false;
+        for (int index = 0, count = (int) codes.byteSize(); index < count; index++) {
+            int code = codes.get(Layouts.BYTE, index) & 0xFF;
+            if (isLiteral || code == ESCAPE) {
+                length += isLiteral ? 1 : 0;
+                isLiteral = !isLiteral;
+            } else {
+                length += (int) (symbols[code] >>> LENGTH_SHIFT);
+            }
+        }
+        return length;
     }
 
     /** Like {@link #decodeValue} for {@code codeCount} codes of consecutive values. It stores where each code's bytes start in {@code positions}. */
