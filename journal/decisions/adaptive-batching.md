@@ -20,6 +20,14 @@ Only the last was built.
 A batch is due 50 µs per writer of the client after the last one, or 10 ms after it while that is unsaved, and never later. After a batch of 16 KiB the next is due at once.
 With a tick of 4 ms, 48 sources keep their tick while saving takes less, and 200 sources send every 12 ms: a third of the batches, for up to 8 ms of lag.
 
+## A longer interval under load
+
+On 32 cores, the diverse workload at 1.2 million changes a second took 15.3 CPU seconds per million with a tick of 4 ms, and 13.1 with 8 ms. Its p99 lag was 224 and 80 ms. The default one
+at 3.5 million had a worse tail with 8 ms, at which all its sources send together. Those are single runs of a12fd227.
+
+So the rule above deferred too few batches, although each deferral already costs the snapshot its 4 ms. A writer that has found an eighth of its last 32 batches unsaved now waits at least
+6 ms for all of them. The exemption of 16 KiB applies per 4 ms, because a deferred batch reached that size and was followed by a short one. This rule itself has no full-size figure.
+
 ## What is unknown
 
 The gain is **not measured**. On 4 cores, `bench --sources 200 --rows 1000000 --rate 100000 --memory 2g --no-queries` gave no wrong answer, but its probes timed out.

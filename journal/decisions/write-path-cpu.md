@@ -36,7 +36,8 @@ Replay's profile is flat, and consists of cache misses that already overlap. An 
 | Option | Why not |
 | --- | --- |
 | Symbols with 12-bit codes in data files | The guess was a quarter less text. A prototype with an ideal greedy parser reached 38.7% of the plain size, against 42.5% with 8 bits, and its table has 32 KiB. |
-| Longer batches under load | The log's bytes per change show that loaded senders already wait about 8 ms for their last batch. |
+| `-XX:ZAllocationSpikeTolerance=1` | An overloaded node collects without a pause, and the guess was that the heuristic starts too early. The collector's share was 7.0% against 5.6%: its cycles are long because its threads wait for cores. |
+| `sync_file_range` in place of each chunk's `fdatasync` | A script's synchronous writes beside either had a p90 of 1.0 ms |
 | A limit of 33% dead rows instead of 28.5% | It saves 9 bytes per diverse change, but every scan and the object store pay for the rows. |
 | Validation on only two members | A Close can include a batch that only one member accepted. |
 | Trusting a key's 64-bit hash, which would save a seventh of diverse replay | At a million lookups a second among a million keys, a wrong row would be replaced about twice a year. |
