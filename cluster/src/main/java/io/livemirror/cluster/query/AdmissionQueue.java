@@ -116,10 +116,11 @@ final class AdmissionQueue {
     }
 
     private CostClass findClass(long costNanos) {
-        return classes.stream()
-                .filter(costClass -> costNanos < costClass.maxCostNanos)
-                .findFirst()
-                .orElseThrow();
+        int index = 0;
+        while (costNanos >= classes.get(index).maxCostNanos) {
+            index++;
+        }
+        return classes.get(index);
     }
 
     private synchronized void releasePermit(Permit permit) {

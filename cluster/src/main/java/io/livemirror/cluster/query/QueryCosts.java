@@ -23,7 +23,7 @@ final class QueryCosts {
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
 
     /**
-     * @param isRepeatable whether a run has no effect on its session
+     * @param isRepeatable whether a run has no effect on its session; null until that is needed
      * @param ownThreadRunCount how many more runs get a thread of their own, because one has needed that
      */
     private record Entry(
@@ -31,7 +31,7 @@ final class QueryCosts {
             long lastNanos,
             long previousNanos,
             long lowestNanos,
-            boolean isRepeatable,
+            @Nullable Boolean isRepeatable,
             int ownThreadRunCount) {
         boolean isCheap() {
             return Math.min(lastNanos, previousNanos) < MAX_CHEAP_NANOS;
@@ -70,40 +70,45 @@ final class QueryCosts {
     /** Returns whether the next run is likely to finish on its session's thread, and can start again if not. */
     boolean mayRunOnCaller(PlanNode plan, boolean usesCache) {
         Entry entry = findEntry(hashPlan(plan, usesCache));
-        return entry != null && entry.isCheap() && entry.isRepeatable && entry.ownThreadRunCount == 0;
+        if (entry == null || !entry.isCheap() || entry.ownThreadRunCount > 0) {
+            return false;
+        }
+        if (entry.isRepeatable != null) {
+            return entry.isRepeatable;
+        }
+        boolean isRepeatable = !PlanRewriter.containsExpression(
+                plan, node -> node instanceof Expression.Call && ExpressionProperties.isVolatile(node));
+        updateEntry(entry, isRepeatable, 0);
+        return isRepeatable;
     }
 
     void recordLongRun(PlanNode plan, boolean usesCache) {
         Entry entry = findEntry(hashPlan(plan, usesCache));
         if (entry != null) {
-            entries.set(
-                    entry.planHash & (SLOT_COUNT - 1),
-                    new Entry(
-                            entry.planHash,
-                            entry.lastNanos,
-                            entry.previousNanos,
-                            entry.lowestNanos,
-                            entry.isRepeatable,
-                            OWN_THREAD_RUN_COUNT));
+            updateEntry(entry, entry.isRepeatable, OWN_THREAD_RUN_COUNT);
         }
     }
 
+    private void updateEntry(Entry entry, @Nullable Boolean isRepeatable, int ownThreadRunCount) {
+        entries.set(
+                entry.planHash & (SLOT_COUNT - 1),
+                new Entry(
+                        entry.planHash,
+                        entry.lastNanos,
+                        entry.previousNanos,
+                        entry.lowestNanos,
+                        isRepeatable,
+                        ownThreadRunCount));
+    }
+
+    /** It also follows a failed run, so it must not visit expressions, which checks for cancellation. */
     void recordCost(PlanNode plan, boolean usesCache, long costNanos) {
         int planHash = hashPlan(plan, usesCache);
         Entry previous = findEntry(planHash);
         entries.set(
                 planHash & (SLOT_COUNT - 1),
                 previous == null
-                        ? new Entry(
-                                planHash,
-                                costNanos,
-                                costNanos,
-                                costNanos,
-                                !PlanRewriter.containsExpression(
-                                        plan,
-                                        node -> node instanceof Expression.Call
-                                                && ExpressionProperties.isVolatile(node)),
-                                0)
+                        ? new Entry(planHash, costNanos, costNanos, costNanos, null, 0)
                         : new Entry(
                                 planHash,
                                 costNanos,

@@ -9,6 +9,8 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -53,12 +55,16 @@ public final class SnapshotRules {
         checkSourcesExist(catalog, options.sourceNames(), "snapshot_sources");
         checkSourcesExist(catalog, options.excludedSourceNames(), "excluded_sources");
         // Naming a staged source is the way to inspect it before it is activated.
-        return catalog.sources().values().stream()
-                .filter(source -> options.sourceNames().isEmpty()
-                        ? !source.staged()
-                        : options.sourceNames().contains(source.name()))
-                .filter(source -> !options.excludedSourceNames().contains(source.name()))
-                .toList();
+        List<SourceDefinition> sources = new ArrayList<>(catalog.sources().size());
+        for (SourceDefinition source : catalog.sources().values()) {
+            if ((options.sourceNames().isEmpty()
+                            ? !source.staged()
+                            : options.sourceNames().contains(source.name()))
+                    && !options.excludedSourceNames().contains(source.name())) {
+                sources.add(source);
+            }
+        }
+        return Collections.unmodifiableList(sources);
     }
 
     /** Returns whether no watermark limits a snapshot of {@code sources}, so that none proves the catalog current. */

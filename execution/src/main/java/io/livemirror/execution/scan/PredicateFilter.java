@@ -24,6 +24,7 @@ import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.function.ResultArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PredicateFilter {
     private static final int MAX_RANGE_SIZE = 4096;
+    private static final int MAX_COMPARED_ROW_COUNT = 256;
 
     private final int[] columnIndexes;
     private final List<DataType> types;
-    private final Evaluator evaluator;
+    private final Supplier<Evaluator> compiler;
+    private @Nullable Evaluator evaluator;
     private final byte @Nullable [] equalBytes;
     private final VectorBuffer[] buffers;
 
@@ -63,7 +66,7 @@ final class PredicateFilter {
         int[] indexes = Expressions.findColumns(predicate).stream().toArray();
         columnIndexes = indexes;
         types = Arrays.stream(indexes).mapToObj(columnTypes::get).toList();
-        evaluator = ExpressionCompiler.compile(
+        compiler = () -> ExpressionCompiler.compile(
                 Expressions.remapColumns(predicate, column -> Arrays.binarySearch(indexes, column)), context);
         buffers = types.stream().map(VectorBuffer::new).toArray(VectorBuffer[]::new);
         equalBytes = indexes.length == 1 ? KeyLookups.findEqualBytes(predicate, indexes[0], types.getFirst()) : null;
@@ -96,6 +99,10 @@ final class PredicateFilter {
 
     /** Decodes the selected rows of a block and evaluates the predicate on them. */
     void filterDecoded(EncodedColumn[] columns, int blockIndex, BlockSelection selection) {
+        if (equalBytes != null
+                && tryFilterEqual(equalBytes, columns[columnIndexes[0]].getBlock(blockIndex), selection)) {
+            return;
+        }
         for (int index = 0; index < buffers.length; index++) {
             buffers[index].reset();
             columns[columnIndexes[index]].getBlock(blockIndex).decodeSelected(selection, buffers[index]);
@@ -117,6 +124,23 @@ final class PredicateFilter {
         return keptCount;
     }
 
+    /** Compares a few rows without copying them. A lookup then compiles no expression. */
+    private static boolean tryFilterEqual(byte[] value, ColumnBlock block, BlockSelection selection) {
+        if (selection.getCount() > MAX_COMPARED_ROW_COUNT) {
+            return false;
+        }
+        long[] words = selection.getMutableWords();
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+                int row = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+                if (block.isNull(row) || !block.equalsBytes(row, value, 0, value.length)) {
+                    words[wordIndex] &= ~(1L << row);
+                }
+            }
+        }
+        return true;
+    }
+
     private int filterBuffers(int rowCount) {
         ColumnVector[] vectors = new ColumnVector[buffers.length];
         for (int index = 0; index < buffers.length; index++) {
@@ -129,7 +153,9 @@ final class PredicateFilter {
         if (positions.length < rowCount) {
             positions = new int[Math.max(rowCount, Math.min(2 * rowCount, EncodedColumn.BLOCK_ROW_COUNT))];
         }
-        return resultArrays.evaluateBatch(() -> evaluator.filter(new Batch(vectors, rowCount), positions));
+        Evaluator compiled = evaluator == null ? compiler.get() : evaluator;
+        evaluator = compiled;
+        return resultArrays.evaluateBatch(() -> compiled.filter(new Batch(vectors, rowCount), positions));
     }
 
     private boolean applyTable(@Nullable MatchTable matchTable, PackedBlock block, BlockSelection selection) {

@@ -92,6 +92,9 @@ public final class TableScans implements MorselSource {
 
     /** Returns whether an index leaves a scan of {@code source} few rows to read. */
     public static boolean isSelective(TableScan scan, PinnedSource source) {
+        if (scan.filter() == null) {
+            return false;
+        }
         Map<Integer, ColumnCondition> conditions =
                 KeyLookups.findConditions(scan, ScanFilter.analyzeFilter(scan), List.of());
         if (conditions.values().stream().noneMatch(ColumnCondition.OneOf.class::isInstance)) {
