@@ -41,7 +41,7 @@ public final class AggregateAttachments implements CheckpointAttachments {
         QueryTask task = node.scheduler().createTask(true);
         FutureTask<byte[]> content = new FutureTask<>(() -> saveContent(node, task, sourceId, pin));
         try {
-            task.startInBackground(content);
+            task.start(content);
             return content;
         } catch (RejectedExecutionException _) {
             return NONE.startSaving(sourceId, pin);

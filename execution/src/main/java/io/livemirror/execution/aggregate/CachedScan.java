@@ -155,11 +155,12 @@ final class CachedScan implements MorselSource {
         }
     }
 
-    /** Passes each partial, locked, with its content at the snapshot. That is null if it is uncached or stays locked. */
+    /** Passes each partial, locked, with its content at the snapshot. That is null if it is uncached, stays locked or is far ahead. */
     void visitPartialsAtSnapshot(long lockTimeoutMillis, BiConsumer<CachedPartial, @Nullable Content> visitor) {
         PartialReader reader = new PartialReader();
         reader.refreshLockTimeoutMillis = lockTimeoutMillis;
         reader.visitor = visitor;
+        reader.maxUndoneMicros = DeletedRowLog.MAX_GAP_MICROS / 2;
         for (Morsel morsel : morsels) {
             if (morsel.partial.isUncached()) {
                 visitor.accept(morsel.partial, null);
@@ -189,6 +190,7 @@ final class CachedScan implements MorselSource {
 
         private BiConsumer<CachedPartial, @Nullable Content> visitor = (_, _) -> {};
         private long refreshLockTimeoutMillis;
+        private long maxUndoneMicros;
         private int maxGroupCount;
         /** Whether a partial lacks rows whose states have been output, so that it must not be cached. */
         private boolean hasOutputEarly;
@@ -237,7 +239,9 @@ final class CachedScan implements MorselSource {
                 try {
                     if (!parts.addAll(morsel.partial.parts)) {
                         morsel.requestRetention(morsel.partial);
-                        updatePartial(morsel, states);
+                        if (morselSink != null || !isAheadOfRefresh(morsel)) {
+                            updatePartial(morsel, states);
+                        }
                         morsel.partial.parts.forEach(morsel::requestRetention);
                         morsel.requestRetention(morsel.partial);
                         visitPartial(morsel);
@@ -260,6 +264,12 @@ final class CachedScan implements MorselSource {
             if (morselSink != null) {
                 states.forEach(morselSink::accept);
             }
+        }
+
+        /** A late refresh must not undo corrections, which the next run would have to repeat. */
+        private boolean isAheadOfRefresh(Morsel morsel) {
+            Content content = morsel.partial.content;
+            return content != null && content.timestamp() - maxUndoneMicros > morsel.source.pin().getTimestamp();
         }
 
         private void visitPartial(Morsel morsel) {
