@@ -269,7 +269,9 @@ final class CachedScan implements MorselSource {
         /** A late refresh must not undo corrections, which the next run would have to repeat. */
         private boolean isAheadOfRefresh(Morsel morsel) {
             Content content = morsel.partial.content;
-            return content != null && content.timestamp() - maxUndoneMicros > morsel.source.pin().getTimestamp();
+            return content != null
+                    && content.timestamp() - maxUndoneMicros
+                            > morsel.source.pin().getTimestamp();
         }
 
         private void visitPartial(Morsel morsel) {

@@ -1,7 +1,8 @@
 package io.livemirror.workload.generator;
 
 import io.livemirror.workload.model.Hashing;
-import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The states of one table's live rows in one source, at 8 bytes per row, with constant-time random selection.
@@ -84,12 +85,9 @@ final class RowPool {
         setState(slot, slot < 0 ? olderRows.getValue(--olderRowCount) : getState(ringStart++));
     }
 
-    void forEachState(LongConsumer consumer) {
-        for (int slot = -olderRowCount; slot < 0; slot++) {
-            consumer.accept(getState(slot));
-        }
-        for (int slot = ringStart; slot < ringEnd; slot++) {
-            consumer.accept(getState(slot));
-        }
+    /** The pool must not change while the stream runs, which may be in parallel. */
+    LongStream streamStates() {
+        return IntStream.concat(IntStream.range(-olderRowCount, 0), IntStream.range(ringStart, ringEnd))
+                .mapToLong(this::getState);
     }
 }

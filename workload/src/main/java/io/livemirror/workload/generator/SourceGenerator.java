@@ -9,7 +9,9 @@ import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.WeightedChoice;
 import io.livemirror.workload.model.Workload;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +33,9 @@ public final class SourceGenerator {
     public static final double MEAN_SIZE = 4 + (double) LARGE_SIZE / LARGE_PERIOD;
     /** Sizes from 1 to 12 with a mean of 4. */
     private static final WeightedChoice SIZE_CHOICE = new WeightedChoice(12, 16, 18, 16, 15, 11, 8, 5, 4, 3, 2, 1, 1);
+
+    private static final ThreadLocal<long[]> ROW_BUFFERS =
+            ThreadLocal.withInitial(() -> new long[Table.MAX_COLUMN_COUNT]);
 
     private final Workload workload;
     private final int sourceIndex;
@@ -162,10 +167,29 @@ public final class SourceGenerator {
         }
         GeneratedTable state = getTableState(table);
         long[] currentRow = new long[Table.MAX_COLUMN_COUNT];
-        state.getPool().forEachState(rowState -> {
+        state.getPool().streamStates().forEach(rowState -> {
             state.getRowFunction().computeRow(rowState, currentRow);
             consumer.accept(currentRow);
         });
+    }
+
+    /** Sums a thread-safe {@code function} of the live rows of {@code table}, on all cores. A row is valid only during its call. */
+    public long sumRows(Table table, ToLongFunction<long[]> function) {
+        if (table == Table.HUB_LOAD || table == Table.HUB) {
+            LongAdder sum = new LongAdder();
+            forEachRow(table, smallRow -> sum.add(function.applyAsLong(smallRow)));
+            return sum.sum();
+        }
+        GeneratedTable state = getTableState(table);
+        return state.getPool()
+                .streamStates()
+                .parallel()
+                .map(rowState -> {
+                    long[] currentRow = ROW_BUFFERS.get();
+                    state.getRowFunction().computeRow(rowState, currentRow);
+                    return function.applyAsLong(currentRow);
+                })
+                .sum();
     }
 
     private void generatePreloadTransaction() {

@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 record ChecksumQuery(Table table) implements SummingQuery {
     private static final long PRIME = Integer.MAX_VALUE;
     private static final long COLUMN_FACTOR = 1_000_003;
+    private static final ThreadLocal<byte[]> TEXT_BUFFERS =
+            ThreadLocal.withInitial(() -> new byte[TextEncoder.MAX_LENGTH]);
 
     @Override
     public String formatSql() {
@@ -38,14 +40,11 @@ record ChecksumQuery(Table table) implements SummingQuery {
 
     @Override
     public long[] computeSums(SourceGenerator source) {
-        long[] sums = new long[2];
-        byte[] text = new byte[TextEncoder.MAX_LENGTH];
-        source.forEachRow(table, row -> {
-            long rowHash = hashRow(row, text);
-            sums[0]++;
-            sums[1] += rowHash * rowHash % PRIME;
+        long hashSum = source.sumRows(table, row -> {
+            long rowHash = hashRow(row, TEXT_BUFFERS.get());
+            return rowHash * rowHash % PRIME;
         });
-        return sums;
+        return new long[] {source.getRowCount(table), hashSum};
     }
 
     private long hashRow(long[] row, byte[] text) {
