@@ -4,6 +4,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 [scripts.tsv](../tools/repro/scripts.tsv). These are the decisions and measurements:
 
 - [Aggregate cache](decisions/aggregate-cache.md)
+- [Shared and stored aggregates](decisions/shared-aggregates.md)
+- [The large workload](decisions/large-workload.md)
 - [Cached aggregates by row id range](decisions/aggregates-by-row-id.md)
 - [Operators for ordinary analytic queries](decisions/analytic-operators.md)
 - [The baseline](decisions/baseline.md)
