@@ -8,6 +8,7 @@ import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.storage.RowGroupReader;
+import io.livemirror.storage.TableHistory;
 import io.livemirror.storage.memory.PairArray;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,7 +93,8 @@ final class DeletedRowBlock {
     /** Returns values that usually include {@code columns} of the rows from {@code minRowId}. */
     LoadedValues getValues(
             DeletedRowLog log,
-            ListedRowScanner rows,
+            TableHistory history,
+            TableSchema table,
             List<ColumnCopier> columns,
             long minRowId,
             OperatorContext context) {
@@ -101,13 +103,13 @@ final class DeletedRowBlock {
             return values;
         }
         if (cache == null || !(loadPermit.tryAcquire() || context.callBlocking(this::tryAwaitPermit))) {
-            return readValues(rows, columns, minRowId);
+            return readValues(history, table, columns, minRowId);
         }
         try {
             values = sharedValues;
             if (values == null) {
                 DeletedRowLog.SharedDemand demand = log.combineDemands(columns, minRowId);
-                values = readValues(rows, demand.columns(), demand.minRowId());
+                values = readValues(history, table, demand.columns(), demand.minRowId());
                 shareValues(values);
             }
             return values;
@@ -137,8 +139,8 @@ final class DeletedRowBlock {
     }
 
     /** Reads from {@code minRowId} until a row is no longer stored, or is stored under a later definition. */
-    private LoadedValues readValues(ListedRowScanner rows, List<ColumnCopier> columns, long minRowId) {
-        TableSchema table = rows.scan().table();
+    private LoadedValues readValues(
+            TableHistory history, TableSchema table, List<ColumnCopier> columns, long minRowId) {
         int fromIndex = countRowsBefore(minRowId);
         List<ColumnCopier.@Nullable Copy> copies = new ArrayList<>();
         for (ColumnCopier column : columns) {
@@ -149,7 +151,7 @@ final class DeletedRowBlock {
                             : null);
         }
         MutableInteger toIndex = new MutableInteger(fromIndex);
-        rows.history().tryVisitRows(Arrays.copyOfRange(rowIds, fromIndex, rowIds.length), (reader, rowIndexes) -> {
+        history.tryVisitRows(Arrays.copyOfRange(rowIds, fromIndex, rowIds.length), (reader, rowIndexes) -> {
             if (reader.getSchemaVersion() > table.version()) {
                 return false;
             }

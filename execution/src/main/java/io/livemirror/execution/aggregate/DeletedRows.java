@@ -91,8 +91,10 @@ final class DeletedRows {
                 batchRowCount = 0;
                 ThreadBudget.checkCancellation();
             }
-            Slice slice =
-                    findSlice(selection, selection.block.getValues(log, rows, columns, firstRowId, context), columns);
+            Slice slice = findSlice(
+                    selection,
+                    selection.block.getValues(log, rows.history(), rows.scan().table(), columns, firstRowId, context),
+                    columns);
             if (slice == null) {
                 Arrays.stream(selection.indexes)
                         .forEach(index -> uncopiedRowIds.addLong(selection.block.rowIds[index]));

@@ -3,8 +3,10 @@ package io.livemirror.execution.aggregate;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.execution.aggregate.CachedPartial.Content;
 import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.TableHistory;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,9 @@ record SharedCatchUp(
         DeletedRowLog log,
         OperatorContext context) {
     private static final long STEP_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
+    /** With fewer slots, a helper waits longer for one than its reads would take. */
+    private static final int MIN_LOADING_THREAD_COUNT = 6;
 
     /** If {@code partial} is not within {@link DeletedRowLog#MAX_GAP_MICROS} of the snapshot, brings all of its query's there. */
     void runIfBehind(CachedPartial partial) {
@@ -64,8 +69,12 @@ record SharedCatchUp(
     private void runStep(long afterTimestamp, Map<AggregateCache.Query, PartialUpdater> updaters) {
         long throughTimestamp = afterTimestamp + STEP_MICROS;
         DeletedRowLog stepLog = log.createStepLog();
-        if (stepLog.findChunks(history, afterTimestamp, throughTimestamp, context) == null) {
+        List<DeletedRowLog.Chunk> chunks = stepLog.findChunks(history, afterTimestamp, throughTimestamp, context);
+        if (chunks == null) {
             return;
+        }
+        if (context.getParallelism() >= MIN_LOADING_THREAD_COUNT) {
+            loadInParallel(stepLog, chunks, throughTimestamp);
         }
         for (AggregateCache.Query owner : log.listQueries()) {
             ScanAggregate aggregate = owner.getLastAggregate();
@@ -100,6 +109,24 @@ record SharedCatchUp(
                 });
             }
         }
+    }
+
+    /** One thread's reads do not fill a disk's queue. */
+    private void loadInParallel(DeletedRowLog stepLog, List<DeletedRowLog.Chunk> chunks, long throughTimestamp) {
+        List<DeletedRowBlock> blocks = new ArrayList<>();
+        List<CachedPartial> partials = listPartials(query);
+        chunks.forEach(chunk -> blocks.addAll(chunk.blocks()));
+        blocks.removeIf(block -> partials.stream().noneMatch(partial -> {
+            Content content = partial.content;
+            return content != null
+                    && content.timestamp() < throughTimestamp
+                    && block.countRowsBefore(content.minRowId()) < block.countRowsBefore(content.endRowId());
+        }));
+        TableScan scan = query.getLastAggregate().shape().scan();
+        List<ColumnCopier> columns = stepLog.listCopiers(scan);
+        context.runInParallel(
+                blocks.size(),
+                index -> blocks.get(index).getValues(stepLog, history, scan.table(), columns, 0, context));
     }
 
     private void advancePartial(

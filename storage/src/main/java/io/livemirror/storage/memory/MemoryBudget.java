@@ -117,7 +117,7 @@ public final class MemoryBudget implements AutoCloseable {
         return historyAccount;
     }
 
-    /** Counts the records that have been read from row copies. They take up to half of the limit of history. */
+    /** Counts the cached bounds of dead versions. They take up to half of the limit of history. */
     public MemoryAccount getRecordAccount() {
         return recordAccount;
     }
