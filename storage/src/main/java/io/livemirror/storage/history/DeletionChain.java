@@ -30,11 +30,18 @@ public final class DeletionChain extends HistoryLog {
     /** Pins that include those of all sets. For the writer only. */
     private long[] checkedPinTimestamps = {};
 
+    private int collapsedRowCount;
+
     /** The trimmed deletions that are newer than {@code pinTimestamp} but not than the next pin. Immutable. */
-    private record CollapsedSet(long pinTimestamp, RoaringBitmap rowIndexes) {}
+    private record CollapsedSet(long pinTimestamp, RoaringBitmap rowIndexes, int rowCount) {}
 
     public void appendDeletion(long timestamp, int rowIndex) {
         appendEntry(timestamp, rowIndex);
+    }
+
+    /** Returns the number of rows that are deleted at the horizon, and that old pins still read. For the writer only. */
+    public int getCollapsedRowCount() {
+        return collapsedRowCount;
     }
 
     /** Returns whether the chain has neither entries nor collapsed sets. */
@@ -70,6 +77,10 @@ public final class DeletionChain extends HistoryLog {
         }
         try (HistorySnapshot dropped = openChunks(expired)) {
             collapsedSets = pinTimestamps.length == 0 ? List.of() : collapseEntries(dropped, pinTimestamps, keepsSets);
+        }
+        collapsedRowCount = 0;
+        for (CollapsedSet set : collapsedSets) {
+            collapsedRowCount += set.rowCount;
         }
         if (expired.length > 0) {
 
@@ -130,7 +141,7 @@ public final class DeletionChain extends HistoryLog {
                 }
             }
             if (!merged.isEmpty()) {
-                sets.add(new CollapsedSet(pinTimestamp, merged));
+                sets.add(new CollapsedSet(pinTimestamp, merged, merged.getCardinality()));
             }
         }
         return List.copyOf(sets);

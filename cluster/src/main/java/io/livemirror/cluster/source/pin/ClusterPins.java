@@ -201,7 +201,7 @@ public final class ClusterPins implements MessageReceiver {
         long reservedMicros = silentPeers.limitHorizon(sourceId, store, revokedLeaseIds);
         store.setLeasedRange(
                 unheardPeerIds.isEmpty() && reservedMicros == Long.MAX_VALUE ? replica.computeLeasedRange() : null);
-        return Math.min(Math.min(horizonMicros, reservedMicros), replica.pinAppliedTimestamps());
+        return Math.min(Math.min(horizonMicros, reservedMicros), replica.limitHorizon(clock.getMicros()));
     }
 
     /**

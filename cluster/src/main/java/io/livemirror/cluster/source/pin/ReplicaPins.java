@@ -21,12 +21,16 @@ final class ReplicaPins {
     /** A query retries until all its sources are restored at once, and must not lose one between two attempts. */
     private static final long MIN_IDLE_MICROS = TimeUnit.SECONDS.toMicros(1);
 
+    /** A follower adopts a checkpoint's files a moment after it has read its manifest. */
+    private static final long ADOPTION_MICROS = TimeUnit.MILLISECONDS.toMicros(300);
+
     final SourceStore store;
     final NavigableMap<Long, Hold> holds = new TreeMap<>();
     /** One checkpoint is restored at a time, because it may hold the other requested snapshots too. */
     boolean isRestoring;
 
     private final NavigableSet<Long> unpinnedTimestamps = new TreeSet<>();
+    /** Those whose pins have not moved to their checkpoint's files. */
     private final NavigableSet<Long> durableTimestamps = new TreeSet<>();
     /** The least recently read comes first. */
     private final SequencedSet<RestoredCheckpoint> checkpoints = new LinkedHashSet<>();
@@ -51,6 +55,8 @@ final class ReplicaPins {
 
         private @Nullable RestoredCheckpoint checkpoint;
         private long oldestLeaseId;
+        /** When the horizon may pass this durable hold; unset until a checkpoint contains it. */
+        private long releaseMicros = Long.MAX_VALUE;
 
         Hold(long createdMicros) {
             this.createdMicros = createdMicros;
@@ -201,6 +207,11 @@ final class ReplicaPins {
      * Pins the timestamps that the store has applied, and returns the highest horizon that it may have. That stays at a
      * timestamp until it is pinned, and at a durable one until a checkpoint contains it.
      */
+    long limitHorizon(long nowMicros) {
+        return Math.min(pinAppliedTimestamps(), renewCheckpointedPins(nowMicros));
+    }
+
+    /** Returns the oldest timestamp that the store has yet to apply. */
     long pinAppliedTimestamps() {
         long horizonMicros = store.getHorizon();
         Long unpinnedMicros = unpinnedTimestamps.ceiling(horizonMicros);
@@ -208,16 +219,27 @@ final class ReplicaPins {
             unpinnedTimestamps.remove(unpinnedMicros);
             unpinnedMicros = unpinnedTimestamps.higher(unpinnedMicros);
         }
-        Long durableMicros = durableTimestamps.ceiling(horizonMicros);
-        if (durableMicros != null) {
-            long checkpointMicros = store.getCheckpointWatermark();
-            if (durableMicros <= checkpointMicros) {
-                durableMicros = durableTimestamps.higher(checkpointMicros);
+        return Objects.requireNonNullElse(unpinnedMicros, Long.MAX_VALUE);
+    }
+
+    /**
+     * Moves each durable pin from its write buffers to the files of its checkpoint, which are kept anyway. Returns the oldest
+     * timestamp that still waits for that.
+     */
+    private long renewCheckpointedPins(long nowMicros) {
+        for (var iterator = durableTimestamps.tailSet(store.getHorizon(), true).iterator(); iterator.hasNext(); ) {
+            long timestampMicros = iterator.next();
+            Hold hold = Objects.requireNonNull(holds.get(timestampMicros));
+            if (timestampMicros <= store.getCheckpointWatermark()) {
+                hold.releaseMicros = Math.min(hold.releaseMicros, nowMicros + ADOPTION_MICROS);
             }
+            if (nowMicros < hold.releaseMicros) {
+                return timestampMicros;
+            }
+            renewPin(hold, timestampMicros);
+            iterator.remove();
         }
-        return Math.min(
-                Objects.requireNonNullElse(unpinnedMicros, Long.MAX_VALUE),
-                Objects.requireNonNullElse(durableMicros, Long.MAX_VALUE));
+        return Long.MAX_VALUE;
     }
 
     LeasedRange computeLeasedRange() {
