@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,17 @@ public interface ObjectInventory {
     void writeProbe() throws IOException;
 
     /** Lists {@code garbage}, except what backups hold and each checkpoint with one of {@code pinnedTimestamps}. */
-    DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException;
+    default DeletionCandidates listCandidates(GarbageObjects garbage, long[] pinnedTimestamps) throws IOException {
+        NavigableMap<Long, TableSet> tablesByTimestamp = new TreeMap<>();
+        for (long timestamp : pinnedTimestamps) {
+            tablesByTimestamp.put(timestamp, TableSet.ALL);
+        }
+        return listCandidates(garbage, tablesByTimestamp);
+    }
+
+    /** Like the above, but such a checkpoint keeps only the files of the pinned tables. */
+    DeletionCandidates listCandidates(GarbageObjects garbage, NavigableMap<Long, TableSet> tablesByTimestamp)
+            throws IOException;
 
     /** Lists all objects of a dropped source, except what backups hold. */
     DeletionCandidates listUnheldObjects() throws IOException;

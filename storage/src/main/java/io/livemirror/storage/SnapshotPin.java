@@ -59,6 +59,13 @@ public interface SnapshotPin extends AutoCloseable {
         return null;
     }
 
+    default TableSet getTables() {
+        return TableSet.ALL;
+    }
+
+    /** Releases all other tables, which nobody may be reading. Does nothing unless the pin has all of {@code tables}. */
+    default void retainTables(TableSet tables) {}
+
     /** Puts the size of each replaced file, write buffer and index run that this pin keeps. Pins that share one use the same key. */
     default void collectRetainedParts(Map<Object, Long> bytesByPart) {}
 

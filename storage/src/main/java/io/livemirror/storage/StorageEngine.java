@@ -23,7 +23,11 @@ public interface StorageEngine extends AutoCloseable {
      * @throws IOException also if the source's store has yet to replay whether such a checkpoint is committed
      */
     @Nullable
-    SnapshotPin pinCheckpoint(int sourceId, long timestamp) throws IOException;
+    SnapshotPin pinCheckpoint(int sourceId, long timestamp, TableSet tables) throws IOException;
+
+    default @Nullable SnapshotPin pinCheckpoint(int sourceId, long timestamp) throws IOException {
+        return pinCheckpoint(sourceId, timestamp, TableSet.ALL);
+    }
 
     /** Returns the newest checkpoint in the object store that records its log position, or null. Blocks. */
     @Nullable

@@ -2,10 +2,13 @@ package io.livemirror.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.TestReplica;
+import io.livemirror.storage.fixture.TestSchemas;
 import io.livemirror.storage.memory.MetadataBudget;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
@@ -50,6 +53,39 @@ class PinnedCheckpointTest extends ReplicaPairTest {
         replaceCheckpoints();
         assertThat(pair.objectStore.listKeys(".checkpoint")).hasSize(2);
         assertPinnedSnapshot(pinned[0]);
+    }
+
+    @Test
+    void pinOfOneTableKeepsNoObjectOfAnother() throws IOException {
+        int otherId = TABLE_ID + 1;
+        source.defineTable(TestSchemas.createSchema(otherId, DataType.BIGINT));
+        pair.commitChanges(() -> IntStream.range(0, 2 * ReplicaPair.RUN_ROW_COUNT)
+                .forEach(key -> source.insertRow(otherId, ReplicaPair.createRow(key, "other"))));
+        pair.finishDelayedWork();
+        List<String> otherKeys = pair.objectStore.listKeys("");
+        assertThat(otherKeys).anyMatch(key -> key.endsWith(".flush")).anyMatch(key -> key.endsWith(".index"));
+        pair.commitChanges(() -> source.deleteRow(otherId, ReplicaPair.createKey(7)));
+        long timestamp = pair.insertKeys(IntStream.range(0, 100));
+        TableSet tables = TableSet.ofIds(List.of(TABLE_ID));
+        pair.uploader.pinnedTimestamps = new long[] {timestamp};
+        pair.uploader.pinnedTables = tables;
+
+        try (SnapshotPin pin = pair.pinSnapshot(pair.follower, timestamp)) {
+            pin.retainTables(tables);
+            pair.commitCheckpoint();
+            pair.commitChanges(() -> source.truncateTable(otherId));
+            replaceCheckpoints();
+            pin.retainTables(TableSet.ALL);
+
+            assertThat(pair.objectStore.listKeys("")).doesNotContainAnyElementsOf(otherKeys);
+            pair.assertSnapshot(pin);
+            assertThatThrownBy(() -> pin.getRowGroups(otherId)).hasMessageContaining("no longer available");
+        }
+        replaceCheckpoints();
+        try (SnapshotPin pin = pair.follower.engine.pinCheckpoint(SOURCE_ID, timestamp, tables)) {
+            pair.assertSnapshot(pin);
+            assertThatThrownBy(() -> pin.getRowGroups(otherId)).hasMessageContaining("no longer available");
+        }
     }
 
     @Test

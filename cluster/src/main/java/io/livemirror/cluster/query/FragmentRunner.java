@@ -12,9 +12,12 @@ import io.livemirror.execution.executor.PlanCounters;
 import io.livemirror.execution.executor.PlanExecutor;
 import io.livemirror.execution.executor.QueryRuntime;
 import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.storage.TableSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a fragment over this node's pinned sources, for a remote gateway or for the local one. */
 record FragmentRunner(
-        Fragment fragment, FragmentAssignment assignment, List<PinnedSource> sources, QueryRuntime runtime) {
+        Fragment fragment, FragmentAssignment assignment, PinRegistry.PinnedSources pins, QueryRuntime runtime) {
     /** Receives one source's batches in order. One thread at a time calls it. */
     @FunctionalInterface
     interface OrderedConsumer {
@@ -33,14 +36,15 @@ record FragmentRunner(
         if (fragment.isResumable()) {
             runtime.task().markStreaming();
         }
-        checkTablesReady();
-        PlanExecutor.executeFragment(fragment, sources, peers, runtime, sinkFactory);
+        prepareTables();
+        PlanExecutor.executeFragment(fragment, pins.sources(), peers, runtime, sinkFactory);
     }
 
     /** Runs a resumable fragment source by source, and omits the rows that were already delivered. */
     void runOrdered(OrderedConsumer consumer) {
         runtime.task().markStreaming();
-        checkTablesReady();
+        prepareTables();
+        List<PinnedSource> sources = pins.sources();
         List<DataType> types = PlanNodes.getOutputTypes(fragment.plan());
         for (int index = 0; index < sources.size(); index++) {
             PinnedSource source = sources.get(index);
@@ -50,6 +54,7 @@ record FragmentRunner(
                     runtime.task(),
                     batch -> consumer.acceptBatch(source.id(), batch));
             PlanExecutor.executeFragment(fragment, List.of(source), null, runtime, output::createSink);
+            pins.releaseSource(source.id());
         }
     }
 
@@ -59,10 +64,21 @@ record FragmentRunner(
         return counters == null ? List.of() : counters.exportFragment(fragment.plan());
     }
 
-    private void checkTablesReady() {
+    static TableSet collectTables(PlanNode plan) {
+        List<Integer> tableIds = new ArrayList<>();
+        PlanNodes.visitNodes(plan, node -> {
+            if (node instanceof TableScan scan) {
+                tableIds.add(scan.table().id());
+            }
+        });
+        return TableSet.ofIds(tableIds);
+    }
+
+    private void prepareTables() {
+        pins.retainTables(collectTables(fragment.plan()));
         PlanNodes.visitNodes(fragment.plan(), node -> {
             if (node instanceof TableScan scan) {
-                sources.forEach(source -> checkTableReady(scan.table(), source));
+                pins.sources().forEach(source -> checkTableReady(scan.table(), source));
             }
         });
     }

@@ -285,7 +285,7 @@ final class FragmentWorker {
                         header.isAnalyzed());
                 try (NodeContext context = new NodeContext(runtime, header.plan())) {
                     Fragment fragment = FragmentCodec.decodeFragment(header, request, context);
-                    FragmentRunner runner = new FragmentRunner(fragment, assignment, pins.sources(), runtime);
+                    FragmentRunner runner = new FragmentRunner(fragment, assignment, pins, runtime);
                     if (fragment.stage() != null) {
                         runStage(fragment.stage(), runner, context);
                     } else if (fragment.isResumable()) {

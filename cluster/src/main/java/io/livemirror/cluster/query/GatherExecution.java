@@ -27,6 +27,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -74,6 +76,7 @@ final class GatherExecution {
     private final OperatorContext context;
     private final SinkPool sinks;
     private final Map<Integer, Long> deliveredRowCounts = new HashMap<>();
+    private final Set<Integer> finishedSourceIds = ConcurrentHashMap.newKeySet();
     private final Map<RemoteFragment, Attempt> attempts = new HashMap<>();
     private final FragmentGroup group;
     private final boolean isSmall;
@@ -440,6 +443,7 @@ final class GatherExecution {
                 }
                 return batch;
             }));
+            finishSources(part.sources);
             return null;
         } catch (LivemirrorException e) {
             FragmentFailure failure = FragmentFailure.fromThrowable(e);
@@ -450,11 +454,21 @@ final class GatherExecution {
         }
     }
 
+    /** Only a resumable fragment never reads a source again once its rows have arrived. */
+    private void finishSources(List<SourceDefinition> sources) {
+        if (fragment.isResumable()) {
+            for (SourceDefinition source : sources) {
+                finishedSourceIds.add(source.id());
+                snapshot.finishSource(source.id());
+            }
+        }
+    }
+
     private void runLocalPart(LocalPart part, Supplier<BatchSink> sinkFactory) {
         FragmentRunner runner = new FragmentRunner(
                 fragment,
                 part.assignment,
-                part.pins.sources(),
+                part.pins,
                 runtime.createFragmentRuntime(node.createCacheRefresher(part.assignment.standbySources())));
         if (part.assignment.sources().stream().anyMatch(source -> source.deliveredRowCount() > 0)) {
             BatchSink sink = sinkFactory.get();
@@ -508,6 +522,7 @@ final class GatherExecution {
             advanceStage(attempt, progress.isComplete());
         } else if (attempt.canRestart && progress.isComplete()) {
             deliverHeldRows(attempt);
+            finishSources(attempt.sources);
         } else if (attempt.canRestart) {
             limitHeldRows(attempt, List.of(attempt));
         }
@@ -529,6 +544,11 @@ final class GatherExecution {
         }
         Batch batch = BatchCodec.decodeBatch(content);
         if (tag != MessageType.UNORDERED_BATCH_TAG && attempt.hedged == null) {
+            if (!deliveredRowCounts.containsKey(tag)) {
+                finishSources(attempt.sources.stream()
+                        .takeWhile(source -> source.id() != tag)
+                        .toList());
+            }
             deliveredRowCounts.merge(tag, (long) batch.rowCount(), Long::sum);
             streamedBatches.add(batch);
         } else if (attempt.canRestart) {
@@ -581,7 +601,12 @@ final class GatherExecution {
 
     private void restartSources(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
         recordFailure(failedNodeId, sources, failure);
-        startSources(isStage ? listSources() : sources);
+        startSources(
+                isStage
+                        ? listSources()
+                        : sources.stream()
+                                .filter(source -> !finishedSourceIds.contains(source.id()))
+                                .toList());
     }
 
     private void recordFailure(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {

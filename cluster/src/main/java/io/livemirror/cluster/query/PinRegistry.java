@@ -6,9 +6,11 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.storage.TableSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -23,10 +25,29 @@ final class PinRegistry {
     private final Set<Reader> readers = ConcurrentHashMap.newKeySet();
 
     /** The pins of a fragment. */
-    record PinnedSources(List<PinnedSource> sources, List<Runnable> releaseActions) implements AutoCloseable {
+    record PinnedSources(
+            List<PinnedSource> sources, Map<Integer, PinResult.Pinned> openPinsBySourceId, Runnable closeAction)
+            implements AutoCloseable {
+        /** A shared pin follows its leases instead. */
+        void retainTables(TableSet tables) {
+            for (PinResult.Pinned pinned : openPinsBySourceId.values()) {
+                if (!pinned.isShared()) {
+                    pinned.pin().retainTables(tables);
+                }
+            }
+        }
+
+        void releaseSource(int sourceId) {
+            PinResult.Pinned pinned = openPinsBySourceId.remove(sourceId);
+            if (pinned != null) {
+                pinned.release().run();
+            }
+        }
+
         @Override
         public void close() {
-            releaseActions.forEach(Runnable::run);
+            sources.forEach(source -> releaseSource(source.id()));
+            closeAction.run();
         }
     }
 
@@ -55,7 +76,9 @@ final class PinRegistry {
 
     /** Pins all the assigned sources for {@code task}, or throws a {@link FragmentFailure} and pins none. */
     PinnedSources pinSources(FragmentAssignment assignment, QueryTask task) {
-        PinnedSources pinned = new PinnedSources(new ArrayList<>(), new ArrayList<>());
+        Reader reader = new Reader(assignment.timestampMicros(), task);
+        PinnedSources pinned =
+                new PinnedSources(new ArrayList<>(), new ConcurrentHashMap<>(), () -> readers.remove(reader));
         FragmentFailure failure = null;
         // A named snapshot tries every source, so that their checkpoints are opened together.
         for (FragmentAssignment.Source source : assignment.sources()) {
@@ -65,7 +88,7 @@ final class PinRegistry {
                         : leases.pinSource(source.id(), assignment.timestampMicros())) {
                     case PinResult.Pinned result -> {
                         pinned.sources.add(new PinnedSource(source.id(), source.name(), result.pin()));
-                        pinned.releaseActions.add(result.release());
+                        pinned.openPinsBySourceId.put(source.id(), result);
                     }
                     case PinResult.Refusal refusal ->
                         failure = failure != null
@@ -83,9 +106,7 @@ final class PinRegistry {
             pinned.close();
             throw failure;
         }
-        Reader reader = new Reader(assignment.timestampMicros(), task);
         readers.add(reader);
-        pinned.releaseActions.add(() -> readers.remove(reader));
         return pinned;
     }
 

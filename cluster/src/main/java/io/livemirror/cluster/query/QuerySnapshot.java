@@ -9,8 +9,11 @@ import io.livemirror.cluster.source.pin.LeaseConfirmation;
 import io.livemirror.cluster.source.pin.SnapshotLease;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNodes;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +33,13 @@ final class QuerySnapshot {
     private final ClusterWatermarks watermarks;
     private int referenceCount = 1;
     private int tickCount;
-    private boolean isLeased;
+    /** The only plan that reads this snapshot. Null for a transaction's, and below feature level 3. */
+    private final @Nullable PlanNode plan;
+    /** The part of {@link #lease} that is published, or null before it is taken. */
+    private @Nullable SnapshotLease activeLease;
+
+    private final BitSet finishedSourceIds = new BitSet();
+    private volatile boolean isConfirmed;
 
     QuerySnapshot(
             long timestampMicros,
@@ -49,6 +58,10 @@ final class QuerySnapshot {
                         request.processId())
                 .withCatalog(request.catalog());
         this.sources = sources;
+        plan = request.transactionSnapshot() == null
+                        && request.catalog().features().hasLevel3()
+                ? request.plan()
+                : null;
         leases = node.pins().getLeases();
         watermarks = node.watermarks();
     }
@@ -80,7 +93,7 @@ final class QuerySnapshot {
 
     /** Returns whether that was the last reference. */
     synchronized boolean release() {
-        if (--referenceCount == 0 && isLeased) {
+        if (--referenceCount == 0 && activeLease != null) {
             leases.removeLease(lease);
         }
         return referenceCount == 0;
@@ -91,6 +104,35 @@ final class QuerySnapshot {
         if (++tickCount == 2) {
             takeLease();
         }
+        // A replica would refuse to confirm a source that has left the lease.
+        if (isConfirmed
+                && referenceCount > 0
+                && activeLease != null
+                && activeLease.sourceIds().intersects(finishedSourceIds)) {
+            BitSet sourceIds = (BitSet) activeLease.sourceIds().clone();
+            sourceIds.andNot(finishedSourceIds);
+            // A lease without sources would be taken for that of a silent peer.
+            if (!sourceIds.isEmpty()) {
+                activeLease = activeLease.withSources(sourceIds);
+                leases.addLease(activeLease);
+            }
+        }
+    }
+
+    /** Records that the gateway has received all rows of {@code sourceId}. The lease drops it if nothing else reads it. */
+    synchronized void finishSource(int sourceId) {
+        if (plan != null && readsSourcesOnce(plan)) {
+            finishedSourceIds.set(sourceId);
+        }
+    }
+
+    private static boolean readsSourcesOnce(PlanNode node) {
+        return switch (node) {
+            case PlanNode.Gather _ -> true;
+            case PlanNode.Project _, PlanNode.Filter _, PlanNode.Limit _ ->
+                readsSourcesOnce(PlanNodes.getInputs(node).getFirst());
+            default -> false;
+        };
     }
 
     /**
@@ -108,6 +150,7 @@ final class QuerySnapshot {
                         ? LeaseConfirmation.State.CONFIRMED
                         : confirmation.waitForAnswers(view, retryNanos);
                 if (state == LeaseConfirmation.State.CONFIRMED) {
+                    isConfirmed = true;
                     return;
                 }
                 if (state == LeaseConfirmation.State.REFUSED) {
@@ -123,13 +166,13 @@ final class QuerySnapshot {
 
     private synchronized @Nullable LeaseConfirmation requestConfirmation(WatermarkView view) {
         takeLease();
-        return referenceCount == 0 ? null : leases.requestConfirmation(lease, view);
+        return referenceCount == 0 || activeLease == null ? null : leases.requestConfirmation(activeLease, view);
     }
 
     private void takeLease() {
-        if (!isLeased && referenceCount > 0 && !isNamed()) {
-            isLeased = true;
-            leases.addLease(lease);
+        if (activeLease == null && referenceCount > 0 && !isNamed()) {
+            activeLease = plan == null ? lease : lease.withTables(FragmentRunner.collectTables(plan));
+            leases.addLease(activeLease);
         }
     }
 }

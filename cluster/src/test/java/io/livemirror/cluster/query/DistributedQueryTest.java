@@ -1,5 +1,9 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.cluster.source.pin.PinStatus;
+import java.util.Arrays;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +69,33 @@ final class DistributedQueryTest extends QueryTestBase {
         }
         assertIdRange(result, 3 * ROW_COUNT);
         assertThat(result.getStatistics().getCounters(ALL_ROWS)).containsKey("Fragments restarted");
+    }
+
+    @Test
+    void scanReleasesAFinishedSourceAndResumesWithoutIt() throws InterruptedException {
+        cluster.raiseFeatureLevel();
+        cluster.insertRows(1000, ROW_COUNT, PAYLOAD_LENGTH);
+        // Node 2 then scans both sources in one fragment.
+        cluster.unreachableNodeIds.addAll(List.of(1, 3));
+        List<String> names = IntStream.of(1, 2).mapToObj(id -> cluster.getCatalog().sources().get(id).name()).toList();
+        QueryResult result = startQuery(new Gather(SCAN, names, false));
+        LongStream.Builder ids = LongStream.builder();
+        for (int rowCount = 0; rowCount <= ROW_COUNT; ) {
+            Batch batch = result.readBatch();
+            Arrays.stream(((LongVector) batch.columns()[0]).values(), 0, batch.rowCount()).forEach(ids);
+            rowCount += batch.rowCount();
+        }
+        cluster.unreachableNodeIds.clear();
+        var _ = result.waitForSnapshot();
+
+        waitUntil(() -> cluster.services.get(2).listPins().stream().map(PinStatus::sourceId).toList().equals(List.of(2)));
+        cluster.discardHistory(2000);
+        cluster.services.get(2).close();
+
+        Arrays.stream(readIds(result)).forEach(ids);
+        long[] sortedIds = ids.build().sorted().toArray();
+        assertThat(sortedIds.length).isEqualTo(2 * ROW_COUNT);
+        assertThat(Arrays.stream(sortedIds).distinct().count()).isEqualTo(2L * ROW_COUNT);
     }
 
     @Test

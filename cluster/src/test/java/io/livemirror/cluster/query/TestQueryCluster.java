@@ -1,5 +1,6 @@
 package io.livemirror.cluster.query;
 
+import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.GatewayCatalogs;
@@ -190,6 +191,10 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
         CatalogEditor editor = new CatalogEditor(catalog);
         edit.accept(editor);
         catalog = editor.build();
+    }
+
+    void raiseFeatureLevel() {
+        updateCatalog(editor -> IDS.forEach(nodeId -> editor.registerFeatures(nodeId, FeatureRange.SUPPORTED)));
     }
 
     void dropSource(int sourceId) {

@@ -57,8 +57,10 @@ final class CheckpointRestorer {
 
         // A reader of one snapshot does not wait for deferred changes, and finds their tables unreadable.
         Set<Integer> deferredTableIds = withIndex ? manifest.listDeferredTableIds() : Set.of();
+        IntPredicate isRestored = id -> !deferredTableIds.contains(id)
+                && context.snapshots().getRestoredTables().containsTable(id);
         for (CheckpointState.Table table : state.getTables()) {
-            if (deferredTableIds.contains(table.entry.id())) {
+            if (!isRestored.test(table.entry.id())) {
                 continue;
             }
             if (table.entry.nextRowId() == 0 && table.entry.epochs().equals(List.of(TableEpoch.INITIAL))) {
@@ -67,8 +69,7 @@ final class CheckpointRestorer {
                 openTable(table.createCompleteEntry(), withIndex);
             }
         }
-        DeletionObjectReader reader =
-                new DeletionObjectReader(context, tables, id -> !deferredTableIds.contains(id), manifest.horizon());
+        DeletionObjectReader reader = new DeletionObjectReader(context, tables, isRestored, manifest.horizon());
         for (ObjectName name : manifest.deletionObjects()) {
             readObject(name, reader::applyObject);
         }

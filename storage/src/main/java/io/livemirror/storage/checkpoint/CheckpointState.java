@@ -3,6 +3,7 @@ package io.livemirror.storage.checkpoint;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.storage.GarbageObjects;
+import io.livemirror.storage.TableSet;
 import io.livemirror.storage.maintenance.AdoptionQueue;
 import io.livemirror.storage.maintenance.Announcement;
 import io.livemirror.storage.object.CommittedCheckpoints;
@@ -225,6 +226,20 @@ final class CheckpointState {
     /** Returns the objects that a restore reads, except the manifest. The set is thread-safe, and advances with this. */
     Set<ObjectName> getReferencedNames() {
         return referencedNames;
+    }
+
+    /** Returns the objects that a pin of {@code tables} needs. Earlier releases, whose pins have all tables, require the index too. */
+    Set<ObjectName> listPinnedNames(TableSet tables) {
+        if (tables.equals(TableSet.ALL)) {
+            return referencedNames;
+        }
+        Set<ObjectName> names = new HashSet<>(metadataNames);
+        tablesById.forEach((tableId, table) -> {
+            if (tables.containsTable(tableId)) {
+                table.filesByFirstRowId.values().forEach(file -> names.add(file.name()));
+            }
+        });
+        return names;
     }
 
     /** Returns the first name that this checkpoint does not make garbage by omitting it. */

@@ -255,7 +255,8 @@ public final class MaintenanceScheduler {
         expireRetention(entry.table, nowNanos);
         entry.lastVisitNanos = nowNanos;
         entry.visitedNextRowId = entry.table.getNextRowId();
-        HistoryCollector collector = new HistoryCollector(source, capturePinsForVisit());
+        HistoryCollector collector =
+                new HistoryCollector(source, capturePinsForVisit().selectTable(entry.table.getId()));
         boolean isContinuation = entry.dueGroupCount > 0;
         int dueGroupCount = isContinuation ? entry.dueGroupCount : HistoryCollector.countDueGroups(entry.table);
         entry.dueGroupCount = collector.collectTable(entry.table, dueGroupCount, checkpointTimestamp);

@@ -8,6 +8,7 @@ import io.livemirror.storage.ColumnCondition;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.TableHistory;
+import io.livemirror.storage.TableSet;
 import io.livemirror.storage.TableState;
 import io.livemirror.storage.memory.ReferenceCounted;
 import io.livemirror.storage.secondary.LocalIndex;
@@ -33,6 +34,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     private final @Nullable Pin parent;
 
     private volatile @Nullable SourceVersion version;
+    private volatile TableSet tables;
     volatile boolean isForJob;
 
     Pin(SnapshotRegistry registry, long timestamp) {
@@ -43,6 +45,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
         this.registry = registry;
         this.timestamp = timestamp;
         this.parent = parent;
+        tables = registry.getRestoredTables();
     }
 
     void setVersion(SourceVersion pinnedVersion) {
@@ -57,6 +60,18 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     @Override
     public long getTimestamp() {
         return timestamp;
+    }
+
+    @Override
+    public TableSet getTables() {
+        return tables;
+    }
+
+    @Override
+    public void retainTables(TableSet retained) {
+        if (tables.containsTables(retained)) {
+            tables = retained;
+        }
     }
 
     @Override
@@ -138,6 +153,11 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
 
     /** Returns the table's structure at the time of the pin, whose files stay open until it is closed. */
     public @Nullable TableVersion findTable(int tableId) {
+        if (!tables.containsTable(tableId)) {
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the snapshot at timestamp=%d is no longer available for tableId=%d".formatted(timestamp, tableId));
+        }
         SourceVersion pinned = Objects.requireNonNull(version);
         TableVersion table = registry.findTable(pinned, tableId);
         if (table == null && registry.isDropped(pinned, tableId)) {
@@ -149,7 +169,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
 
     @Override
     public void collectRetainedParts(Map<Object, Long> bytesByPart) {
-        registry.getRetiredParts().collectRetainedParts(getVersionNumber(), bytesByPart);
+        registry.getRetiredParts().collectRetainedParts(getVersionNumber(), tables, bytesByPart);
     }
 
     void checkOpen() {

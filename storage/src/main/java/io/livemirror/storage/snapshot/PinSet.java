@@ -3,6 +3,10 @@ package io.livemirror.storage.snapshot;
 import io.livemirror.storage.memory.PairArray;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The pins of a source at one moment. Any later pin has the horizon and the version of that moment, or later ones. */
 public final class PinSet {
@@ -12,12 +16,35 @@ public final class PinSet {
     /** The timestamp and the version number of each pin. */
     private final PairArray pins = new PairArray(8);
 
+    private final List<Pin> members;
+    /** Null if every pin has every table. */
+    private @Nullable Map<Integer, PinSet> subsetsByTableId;
+
     PinSet(Collection<Pin> registered) {
-        for (Pin pin : registered) {
+        members = List.copyOf(registered);
+        for (Pin pin : members) {
+            if (subsetsByTableId == null && pin.getTables().ids() != null) {
+                subsetsByTableId = new HashMap<>();
+            }
             pins.addPair(pin.getTimestamp(), pin.getVersionNumber());
         }
         // The list of each row group is then already in order.
         pins.sortByKey();
+    }
+
+    /** Returns the pins that can read a table. */
+    public PinSet selectTable(int tableId) {
+        return subsetsByTableId == null
+                ? this
+                : subsetsByTableId.computeIfAbsent(
+                        tableId,
+                        _ -> new PinSet(members.stream()
+                                .filter(pin -> pin.getTables().containsTable(tableId))
+                                .toList()));
+    }
+
+    boolean hasPinInVersions(int tableId, long firstVersionNumber, long endVersionNumber) {
+        return selectTable(tableId).hasPinInVersions(firstVersionNumber, endVersionNumber);
     }
 
     /** Returns whether a pin has a version from {@code firstVersionNumber} to {@code endVersionNumber}, exclusive. */

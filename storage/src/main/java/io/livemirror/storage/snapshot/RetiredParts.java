@@ -1,5 +1,6 @@
 package io.livemirror.storage.snapshot;
 
+import io.livemirror.storage.TableSet;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.rowgroup.FlushedBuffer;
 import io.livemirror.storage.rowgroup.RowData;
@@ -22,14 +23,14 @@ public final class RetiredParts {
     /** A row group that versions before {@code endVersionNumber} include. */
     public record RetiredGroup(int tableId, RowGroup group, long endVersionNumber, long retiredNanos) {}
 
-    private record RetiredRun(IndexRun run, long endVersionNumber) {}
+    private record RetiredRun(int tableId, IndexRun run, long endVersionNumber) {}
 
     public synchronized void retireGroup(int tableId, RowGroup group, long endVersionNumber, long nowNanos) {
         groups.add(new RetiredGroup(tableId, group, endVersionNumber, nowNanos));
     }
 
-    public synchronized void retireRun(IndexRun run, long endVersionNumber) {
-        runs.add(new RetiredRun(run, endVersionNumber));
+    public synchronized void retireRun(int tableId, IndexRun run, long endVersionNumber) {
+        runs.add(new RetiredRun(tableId, run, endVersionNumber));
     }
 
     public List<RetiredGroup> listGroups() {
@@ -45,14 +46,16 @@ public final class RetiredParts {
         for (var iterator = groups.iterator(); iterator.hasNext(); ) {
             RetiredGroup retired = iterator.next();
             if (!retired.group.isReserved()
-                    && !pins.hasPinInVersions(retired.group.getFirstVersionNumber(), retired.endVersionNumber)) {
+                    && !pins.hasPinInVersions(
+                            retired.tableId, retired.group.getFirstVersionNumber(), retired.endVersionNumber)) {
                 iterator.remove();
                 releasedGroups.add(retired.group);
             }
         }
         for (var iterator = runs.iterator(); iterator.hasNext(); ) {
             RetiredRun retired = iterator.next();
-            if (!pins.hasPinInVersions(retired.run.getFirstVersionNumber(), retired.endVersionNumber)) {
+            if (!pins.hasPinInVersions(
+                    retired.tableId, retired.run.getFirstVersionNumber(), retired.endVersionNumber)) {
                 iterator.remove();
                 retired.run.close();
             }
@@ -80,9 +83,11 @@ public final class RetiredParts {
         return isRetained;
     }
 
-    void collectRetainedParts(long versionNumber, Map<Object, Long> bytesByPart) {
+    void collectRetainedParts(long versionNumber, TableSet tables, Map<Object, Long> bytesByPart) {
         for (RetiredGroup retired : groups) {
-            if (retired.group.getFirstVersionNumber() <= versionNumber && versionNumber < retired.endVersionNumber) {
+            if (tables.containsTable(retired.tableId)
+                    && retired.group.getFirstVersionNumber() <= versionNumber
+                    && versionNumber < retired.endVersionNumber) {
                 RowData data = retired.group.getData();
                 bytesByPart.put(data, data.getByteSize());
                 if (data instanceof FlushedBuffer buffer
@@ -93,7 +98,9 @@ public final class RetiredParts {
             }
         }
         for (RetiredRun retired : runs) {
-            if (retired.run.getFirstVersionNumber() <= versionNumber && versionNumber < retired.endVersionNumber) {
+            if (tables.containsTable(retired.tableId)
+                    && retired.run.getFirstVersionNumber() <= versionNumber
+                    && versionNumber < retired.endVersionNumber) {
                 bytesByPart.put(retired.run, retired.run.getByteSize());
             }
         }

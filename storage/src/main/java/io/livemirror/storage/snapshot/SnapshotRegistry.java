@@ -2,6 +2,7 @@ package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.secondary.LocalIndexes;
+import io.livemirror.storage.TableSet;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,21 @@ public final class SnapshotRegistry {
     private volatile boolean isClosed;
     /** A log defines tables in the order of their ids, so each undefined table up to this one has been dropped. */
     private volatile int maxDroppedTableId = NO_TABLE_ID;
+
+    private final TableSet restoredTables;
+
+    public SnapshotRegistry() {
+        this(TableSet.ALL);
+    }
+
+    /** A store that only serves the pins of one checkpoint restores just the tables that they read. */
+    public SnapshotRegistry(TableSet restoredTables) {
+        this.restoredTables = restoredTables;
+    }
+
+    public TableSet getRestoredTables() {
+        return restoredTables;
+    }
 
     public long getWatermark() {
         return watermark;
@@ -220,8 +236,8 @@ public final class SnapshotRegistry {
         }
         PinSet queryPins = new PinSet(pins.stream().filter(pin -> !pin.isForJob).toList());
         return retiredGroups.stream()
-                .filter(retired ->
-                        queryPins.hasPinInVersions(retired.group().getFirstVersionNumber(), retired.endVersionNumber()))
+                .filter(retired -> queryPins.hasPinInVersions(
+                        retired.tableId(), retired.group().getFirstVersionNumber(), retired.endVersionNumber()))
                 .mapToLong(retired -> retired.group().estimateHeapBytes())
                 .sum();
     }

@@ -402,7 +402,7 @@ public final class TableStore {
         accountEpochs(epochs.size() - previous.epochs().size());
         for (IndexRun run : previous.runs()) {
             if (!runs.contains(run)) {
-                context.snapshots().getRetiredParts().retireRun(run, versionNumber);
+                context.snapshots().getRetiredParts().retireRun(id, run, versionNumber);
             }
         }
         if (coveredEndRowId != previous.coveredEndRowId()) {
@@ -570,7 +570,7 @@ public final class TableStore {
             context.snapshots().getRetiredParts().retireGroup(id, group, endVersionNumber, nowNanos);
         }
         for (IndexRun run : version.runs()) {
-            context.snapshots().getRetiredParts().retireRun(run, endVersionNumber);
+            context.snapshots().getRetiredParts().retireRun(id, run, endVersionNumber);
         }
     }
 }

@@ -1,14 +1,17 @@
 package io.livemirror.cluster.source.object;
 
+import io.livemirror.cluster.source.pin.SnapshotLease;
 import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.storage.GarbageObjects;
 import io.livemirror.storage.ObjectInventory;
+import io.livemirror.storage.TableSet;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -121,7 +124,7 @@ final class ObjectCollector {
         return !isRunning && nextPassMicros == Long.MAX_VALUE;
     }
 
-    void runDueWork(long nowMicros, long[] pinnedTimestamps) {
+    void runDueWork(long nowMicros, List<SnapshotLease> leases) {
         if (request != null && nowMicros >= request.nextSendMicros) {
             sendRequest(request);
         } else if (!isRunning && nowMicros >= nextPassMicros && (isDropped || nowMicros >= nextListingMicros)) {
@@ -132,13 +135,23 @@ final class ObjectCollector {
                     nowMicros,
                     () -> listed == null
                             ? listDroppedObjects()
-                            : context.getInventory(sourceId).listCandidates(listed, pinnedTimestamps));
+                            : context.getInventory(sourceId).listCandidates(listed, collectPinnedTables(leases)));
             context.runBlocking(
                     "list the garbage of sourceId=" + sourceId,
                     listing.call,
                     result -> result.ifPresentOrElse(
                             candidates -> requestRelease(listing, candidates), () -> finishPass(false)));
         }
+    }
+
+    private NavigableMap<Long, TableSet> collectPinnedTables(List<SnapshotLease> leases) {
+        NavigableMap<Long, TableSet> tablesByTimestamp = new TreeMap<>();
+        for (SnapshotLease lease : leases) {
+            if (lease.sourceIds().isEmpty() || lease.sourceIds().get(sourceId)) {
+                tablesByTimestamp.merge(lease.timestampMicros(), lease.tables(), TableSet::addTables);
+            }
+        }
+        return tablesByTimestamp;
     }
 
     private ObjectInventory.DeletionCandidates listDroppedObjects() throws IOException {

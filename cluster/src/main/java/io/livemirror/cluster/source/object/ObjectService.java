@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.object;
 
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.pin.SnapshotLease;
 import io.livemirror.cluster.source.replay.ReplayEnvironment;
 import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.core.error.UnreadableFileException;
@@ -35,7 +36,7 @@ public final class ObjectService {
     private final Set<Repair> runningRepairs = new HashSet<>();
     private final Set<Integer> checkedSourceIds = new HashSet<>();
     /** Null until they are known. Nothing is deleted before. */
-    private long @Nullable [] pinnedTimestamps;
+    private @Nullable List<SnapshotLease> retainedLeases;
 
     private Catalog catalog;
     private long nextTickMicros = Long.MIN_VALUE;
@@ -88,9 +89,9 @@ public final class ObjectService {
                         .setMemberNodes(source.placement().logNodeIds()));
     }
 
-    /** Sets the timestamps that any gateway has pinned. Each keeps a checkpoint of every source that holds its snapshot. */
-    public void setPinnedTimestamps(long[] timestamps) {
-        pinnedTimestamps = timestamps;
+    /** Sets the durable leases of all gateways. Each keeps its tables in the checkpoints that hold its snapshot. */
+    public void setRetainedLeases(List<SnapshotLease> leases) {
+        retainedLeases = leases;
     }
 
     /** Deletes each object of {@code garbage} once nothing references it. */
@@ -124,9 +125,9 @@ public final class ObjectService {
         long nowMicros = context.getMicros();
         if (nowMicros >= nextTickMicros) {
             nextTickMicros = nowMicros + TICK_MICROS;
-            long[] timestamps = pinnedTimestamps;
-            if (timestamps != null) {
-                collectors.values().forEach(collector -> collector.runDueWork(nowMicros, timestamps));
+            List<SnapshotLease> leases = retainedLeases;
+            if (leases != null) {
+                collectors.values().forEach(collector -> collector.runDueWork(nowMicros, leases));
             }
             scrubber.runDueWork(nowMicros, catalog.sources().keySet());
             if (nowMicros >= nextNotificationMicros) {

@@ -11,11 +11,11 @@ import io.livemirror.protocol.transport.Transport;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.TableSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
@@ -78,7 +79,7 @@ public final class ClusterPins implements MessageReceiver {
     private Map<Integer, List<SnapshotLease>> appliedLeases = new TreeMap<>();
 
     private volatile long @Nullable [] durableTimestamps;
-    private volatile long @Nullable [] retainedTimestamps;
+    private volatile @Nullable List<SnapshotLease> retainedLeases;
     private long nextProbeMicros;
     private final Map<Long, SnapshotLease> ownLeases = new LinkedHashMap<>();
     private boolean hasOwnChanges;
@@ -105,8 +106,9 @@ public final class ClusterPins implements MessageReceiver {
         transport.register(Channel.PIN, this);
     }
 
-    /** Starts a lease of this gateway. It takes effect with {@link #applyChanges}, or with its confirmation. */
+    /** Starts or replaces a lease of this gateway. It takes effect with {@link #applyChanges}, or with its confirmation. */
     public synchronized void addLease(SnapshotLease lease) {
+        ownLeases.remove(lease.id());
         ownLeases.put(lease.id(), lease);
         hasOwnChanges = true;
     }
@@ -182,7 +184,7 @@ public final class ClusterPins implements MessageReceiver {
         }
         SnapshotPin pin = store.pinSnapshot(timestampMicros);
         if (pin != null) {
-            return new PinResult.Pinned(pin, pin::close);
+            return new PinResult.Pinned(pin, pin::close, false);
         }
         return store.getHorizon() <= timestampMicros
                 ? PinResult.Refusal.UNAVAILABLE
@@ -230,9 +232,9 @@ public final class ClusterPins implements MessageReceiver {
         return durableTimestamps;
     }
 
-    /** Like {@link #findDurableTimestamps}, with those for silent peers. Their checkpoints must be kept. */
-    public long @Nullable [] findRetainedTimestamps() {
-        return retainedTimestamps;
+    /** Like {@link #findDurableTimestamps}, with the leases for silent peers, which name no source. Their checkpoints must be kept. */
+    public @Nullable List<SnapshotLease> findRetainedLeases() {
+        return retainedLeases;
     }
 
     public boolean hasExcessPinnedMemory() {
@@ -403,7 +405,9 @@ public final class ClusterPins implements MessageReceiver {
         replicas.forEach((sourceId, replica) -> {
             replica.pinAppliedTimestamps();
             ReplicaPins.Hold hold = replica.holds.get(lease.timestampMicros());
-            pinnedIds.set(sourceId, hold != null && hold.pin != null);
+            pinnedIds.set(
+                    sourceId,
+                    hold != null && hold.pin != null && hold.pin.pin.getTables().containsTables(lease.tables()));
             refusedIds.set(sourceId, hold == null || lease.timestampMicros() < replica.store.getHorizon());
         });
         if (gatewayId == nodeId) {
@@ -451,20 +455,29 @@ public final class ClusterPins implements MessageReceiver {
         revokedTimestamps.keySet().retainAll(startMicrosByLeaseId.keySet());
         replicas.forEach((sourceId, replica) -> applyLeases(sourceId, replica, changedTimestamps));
         if (unheardPeerIds.isEmpty()) {
-            durableTimestamps = listDurableTimestamps(false);
-            retainedTimestamps = listDurableTimestamps(true);
+            List<SnapshotLease> durableLeases = leasesByTimestamp.values().stream()
+                    .flatMap(List::stream)
+                    .filter(lease -> lease.isDurable() && !isRevoked(lease))
+                    .toList();
+            durableTimestamps = durableLeases.stream()
+                    .filter(lease -> !lease.sourceIds().isEmpty())
+                    .mapToLong(SnapshotLease::timestampMicros)
+                    .distinct()
+                    .toArray();
+            retainedLeases = durableLeases;
         }
     }
 
     /** A gateway appends new leases and keeps the order of the others, so one pass finds the differences. */
     private void indexChanges(List<SnapshotLease> previous, List<SnapshotLease> current, Set<Long> changedTimestamps) {
         int keptCount = 0;
+        Map<Long, @Nullable Long> removedStartMicros = new HashMap<>();
         for (SnapshotLease lease : previous) {
             if (keptCount < current.size() && current.get(keptCount).equals(lease)) {
                 keptCount++;
             } else {
                 changedTimestamps.add(lease.timestampMicros());
-                startMicrosByLeaseId.remove(lease.id());
+                removedStartMicros.put(lease.id(), startMicrosByLeaseId.remove(lease.id()));
                 leasesByTimestamp.computeIfPresent(lease.timestampMicros(), (_, leases) -> {
                     leases.remove(lease);
                     return leases.isEmpty() ? null : leases;
@@ -473,27 +486,12 @@ public final class ClusterPins implements MessageReceiver {
         }
         for (SnapshotLease lease : current.subList(keptCount, current.size())) {
             changedTimestamps.add(lease.timestampMicros());
-            startMicrosByLeaseId.put(lease.id(), clock.getMicros());
+            startMicrosByLeaseId.put(
+                    lease.id(), Objects.requireNonNullElse(removedStartMicros.get(lease.id()), clock.getMicros()));
             leasesByTimestamp
                     .computeIfAbsent(lease.timestampMicros(), _ -> new ArrayList<>())
                     .add(lease);
         }
-    }
-
-    private long[] listDurableTimestamps(boolean includesSilentPeers) {
-        long[] timestamps = new long[leasesByTimestamp.size()];
-        int count = 0;
-        for (List<SnapshotLease> leases : leasesByTimestamp.values()) {
-            for (SnapshotLease lease : leases) {
-                if (lease.isDurable()
-                        && !isRevoked(lease)
-                        && (includesSilentPeers || !lease.sourceIds().isEmpty())) {
-                    timestamps[count++] = lease.timestampMicros();
-                    break;
-                }
-            }
-        }
-        return Arrays.copyOf(timestamps, count);
     }
 
     private boolean isRevoked(SnapshotLease lease) {
@@ -535,16 +533,18 @@ public final class ClusterPins implements MessageReceiver {
             replica.evictIdleCheckpoints(clock.getMicros());
             replica.isRestoring = true;
             hold.refusal = PinResult.Refusal.RESTORING;
-            restoreExecutor.execute(() -> openCheckpoint(sourceId, timestampMicros, replica, hold));
+            TableSet tables = hold.tables;
+            restoreExecutor.execute(() -> openCheckpoint(sourceId, timestampMicros, tables, replica, hold));
         }
         return refusal == null ? PinResult.Refusal.RESTORING : refusal;
     }
 
-    private void openCheckpoint(int sourceId, long timestampMicros, ReplicaPins replica, ReplicaPins.Hold hold) {
+    private void openCheckpoint(
+            int sourceId, long timestampMicros, TableSet tables, ReplicaPins replica, ReplicaPins.Hold hold) {
         SnapshotPin pin = null;
         PinResult.Refusal refusal = PinResult.Refusal.DISCARDED;
         try {
-            pin = storage.pinCheckpoint(sourceId, timestampMicros);
+            pin = storage.pinCheckpoint(sourceId, timestampMicros, tables);
         } catch (IOException | LivemirrorException | OutOfMemoryError e) {
             LOGGER.warn(
                     "Cannot open a checkpoint of sourceId={} at timestamp={}: {}",

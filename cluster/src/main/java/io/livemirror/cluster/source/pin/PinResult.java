@@ -5,7 +5,11 @@ import io.livemirror.storage.SnapshotPin;
 /** The result of pinning one source for a reader. */
 public sealed interface PinResult {
     /** A readable snapshot. The reader runs {@code release} once, and does not close the pin, which may be shared. */
-    record Pinned(SnapshotPin pin, Runnable release) implements PinResult {}
+    record Pinned(SnapshotPin pin, Runnable release, boolean isShared) implements PinResult {
+        public Pinned(SnapshotPin pin, Runnable release) {
+            this(pin, release, true);
+        }
+    }
 
     /** Why this node cannot read the snapshot. */
     enum Refusal implements PinResult {

@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.pin;
 import io.livemirror.storage.LeasedRange;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.TableSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -32,6 +33,8 @@ final class ReplicaPins {
     private final NavigableSet<Long> unpinnedTimestamps = new TreeSet<>();
     /** Those whose pins have not moved to their checkpoint's files. */
     private final NavigableSet<Long> durableTimestamps = new TreeSet<>();
+    /** Those whose pins can have tables that no lease reads. */
+    private final NavigableSet<Long> untrimmedTimestamps = new TreeSet<>();
     /** The least recently read comes first. */
     private final SequencedSet<RestoredCheckpoint> checkpoints = new LinkedHashSet<>();
 
@@ -47,6 +50,7 @@ final class ReplicaPins {
     static final class Hold {
         final long createdMicros;
         boolean isDurable;
+        TableSet tables = TableSet.ALL;
 
         @Nullable
         SharedPin pin;
@@ -91,6 +95,7 @@ final class ReplicaPins {
     /** Holds the timestamp for exactly {@code leases}, the oldest first, or releases it if there is none. */
     void setLeases(long timestampMicros, List<SnapshotLease> leases, long nowMicros) {
         durableTimestamps.remove(timestampMicros);
+        untrimmedTimestamps.remove(timestampMicros);
         if (leases.isEmpty()) {
             unpinnedTimestamps.remove(timestampMicros);
             Hold hold = holds.remove(timestampMicros);
@@ -103,6 +108,13 @@ final class ReplicaPins {
         if (hold.oldestLeaseId != leases.getFirst().id()) {
             hold.oldestLeaseId = leases.getFirst().id();
             renewPin(hold, timestampMicros);
+        }
+        hold.tables = leases.stream()
+                .map(SnapshotLease::tables)
+                .reduce(TableSet::addTables)
+                .orElseThrow();
+        if (!hold.tables.equals(TableSet.ALL)) {
+            untrimmedTimestamps.add(timestampMicros);
         }
         hold.isDurable = leases.stream().anyMatch(SnapshotLease::isDurable);
         if (hold.isDurable) {
@@ -139,8 +151,10 @@ final class ReplicaPins {
         expiredHolds.forEach(this::releasePin);
         for (var iterator = checkpoints.iterator(); hold.pin == null && hold.isDurable && iterator.hasNext(); ) {
             RestoredCheckpoint checkpoint = iterator.next();
-            SnapshotPin pin =
-                    Objects.requireNonNull(checkpoint.holds.getFirst().pin).pin.pinSameCheckpoint(timestampMicros);
+            SnapshotPin restored = Objects.requireNonNull(checkpoint.holds.getFirst().pin).pin;
+            SnapshotPin pin = restored.getTables().containsTables(hold.tables)
+                    ? restored.pinSameCheckpoint(timestampMicros)
+                    : null;
             if (pin != null) {
                 attachPin(hold, pin, checkpoint);
             }
@@ -208,7 +222,22 @@ final class ReplicaPins {
      * timestamp until it is pinned, and at a durable one until a checkpoint contains it.
      */
     long limitHorizon(long nowMicros) {
+        // At or above the horizon, another lease can still ask for other tables.
+        untrimmedTimestamps.headSet(store.getHorizon()).removeIf(this::tryReleaseTables);
         return Math.min(pinAppliedTimestamps(), renewCheckpointedPins(nowMicros));
+    }
+
+    /** Returns false while the pin has a reader whose own lease may have ended. */
+    private boolean tryReleaseTables(long timestampMicros) {
+        Hold hold = Objects.requireNonNull(holds.get(timestampMicros));
+        if (hold.pin == null || hold.checkpoint != null) {
+            return true;
+        }
+        if (hold.pin.referenceCount.get() > 1) {
+            return false;
+        }
+        hold.pin.pin.retainTables(hold.tables);
+        return true;
     }
 
     /** Returns the oldest timestamp that the store has yet to apply. */

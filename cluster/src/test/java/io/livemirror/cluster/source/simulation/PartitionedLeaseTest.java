@@ -74,7 +74,9 @@ class PartitionedLeaseTest {
             }
             return result instanceof PinResult.Pinned;
         });
-        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).containsExactly(lease.timestampMicros());
+        assertThat(getPins(LEADER_ID).findRetainedLeases())
+                .extracting(SnapshotLease::timestampMicros)
+                .containsExactly(lease.timestampMicros());
     }
 
     @Test
@@ -83,11 +85,11 @@ class PartitionedLeaseTest {
         cluster.getNode(GATEWAY_ID).kill();
         long killMicros = timestampMicros;
         sendTransactions(10);
-        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isNotEmpty();
+        assertThat(getPins(LEADER_ID).findRetainedLeases()).isNotEmpty();
         sendTransactions(90);
         assertThat(getHorizonMicros()).isGreaterThan(killMicros);
         sendTransactions(510);
-        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isEmpty();
+        assertThat(getPins(LEADER_ID).findRetainedLeases()).isEmpty();
     }
 
     @Test
@@ -95,10 +97,10 @@ class PartitionedLeaseTest {
         startCluster(1);
         isolateNodes(List.of(GATEWAY_ID));
         sendTransactions(10);
-        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isNotEmpty();
+        assertThat(getPins(LEADER_ID).findRetainedLeases()).isNotEmpty();
         assertThat(getPins(LEADER_ID).listDurableGatewayIds()).isEmpty();
         assertThat(getPins(LEADER_ID).revokeOldestPin(Duration.ZERO)).isEmpty();
-        assertThat(getPins(LEADER_ID).findRetainedTimestamps()).isEmpty();
+        assertThat(getPins(LEADER_ID).findRetainedLeases()).isEmpty();
     }
 
     private void startCluster(long seed) {

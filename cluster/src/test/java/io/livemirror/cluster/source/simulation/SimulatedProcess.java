@@ -17,6 +17,7 @@ import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.StorageEngine;
 import io.livemirror.storage.StoreListener;
 import io.livemirror.storage.StoredCheckpoint;
+import io.livemirror.storage.TableSet;
 import io.livemirror.storage.engine.LocalStorageEngine;
 import io.livemirror.storage.memory.MemoryUsage;
 import io.livemirror.storage.memory.MetadataBudget;
@@ -222,8 +223,8 @@ final class SimulatedProcess implements CatalogExchange.StoreReader {
         }
 
         @Override
-        public SnapshotPin pinCheckpoint(int sourceId, long timestamp) throws IOException {
-            return engine.pinCheckpoint(sourceId, timestamp);
+        public SnapshotPin pinCheckpoint(int sourceId, long timestamp, TableSet tables) throws IOException {
+            return engine.pinCheckpoint(sourceId, timestamp, tables);
         }
 
         @Override
