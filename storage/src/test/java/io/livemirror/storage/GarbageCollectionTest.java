@@ -171,6 +171,32 @@ class GarbageCollectionTest extends ReplicaPairTest {
     }
 
     @Test
+    void defersARewriteThatFreesNothingUntilAThirdOfTheRowsAreDead() {
+        int rowCount = 20 * BUFFER_ROW_COUNT;
+        pair.insertKeys(IntStream.range(0, rowCount));
+        pair.finishDelayedWork();
+        long initialCount = pair.uploader.getStatistics(TABLE_ID).rewriteCount();
+        try (SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.getWatermark())) {
+            for (int step = 0; step < 3; step++) {
+                pair.deleteKeys(IntStream.range(step * rowCount / 10, (step + 1) * rowCount / 10));
+                pair.finishDelayedWork();
+            }
+            assertThat(pair.uploader.getStatistics(TABLE_ID).rewriteCount()).isEqualTo(initialCount);
+            assertThat(pin.getTimestamp()).isLessThan(pair.uploader.getStore().getHorizon());
+        }
+        pair.finishDelayedWork();
+        assertThat(pair.uploader.getStatistics(TABLE_ID).deadRowCount()).isZero();
+
+        try (SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.getWatermark())) {
+            pair.deleteKeys(IntStream.range(rowCount * 3 / 10, rowCount).filter(key -> key % 2 == 0));
+            pair.finishDelayedWork();
+            assertThat(pair.uploader.getStatistics(TABLE_ID).rewriteBacklogRowCount())
+                    .isZero();
+            pair.assertSnapshot(pin);
+        }
+    }
+
+    @Test
     void failsAScanWhosePinHasBeenClosed() {
         SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.insertKeys(IntStream.range(0, BUFFER_ROW_COUNT)));
         RowGroupView view = pin.getRowGroups(TABLE_ID).getFirst();

@@ -1,14 +1,13 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.cluster.source.pin.PinStatus;
-import java.util.Arrays;
-import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionResolver;
@@ -26,6 +25,7 @@ import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.plan.SortKey;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,18 +77,22 @@ final class DistributedQueryTest extends QueryTestBase {
         cluster.insertRows(1000, ROW_COUNT, PAYLOAD_LENGTH);
         // Node 2 then scans both sources in one fragment.
         cluster.unreachableNodeIds.addAll(List.of(1, 3));
-        List<String> names = IntStream.of(1, 2).mapToObj(id -> cluster.getCatalog().sources().get(id).name()).toList();
-        QueryResult result = startQuery(new Gather(SCAN, names, false));
+        cluster.setStaged(3, true);
+        QueryResult result = startQuery(ALL_ROWS);
         LongStream.Builder ids = LongStream.builder();
         for (int rowCount = 0; rowCount <= ROW_COUNT; ) {
             Batch batch = result.readBatch();
-            Arrays.stream(((LongVector) batch.columns()[0]).values(), 0, batch.rowCount()).forEach(ids);
+            Arrays.stream(((LongVector) batch.columns()[0]).values(), 0, batch.rowCount())
+                    .forEach(ids);
             rowCount += batch.rowCount();
         }
         cluster.unreachableNodeIds.clear();
         var _ = result.waitForSnapshot();
 
-        waitUntil(() -> cluster.services.get(2).listPins().stream().map(PinStatus::sourceId).toList().equals(List.of(2)));
+        waitUntil(() -> cluster.services.get(2).listPins().stream()
+                .map(PinStatus::sourceId)
+                .toList()
+                .equals(List.of(2)));
         cluster.discardHistory(2000);
         cluster.services.get(2).close();
 

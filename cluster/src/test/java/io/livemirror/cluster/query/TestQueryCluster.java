@@ -1,6 +1,5 @@
 package io.livemirror.cluster.query;
 
-import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.GatewayCatalogs;
@@ -25,6 +24,7 @@ import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;

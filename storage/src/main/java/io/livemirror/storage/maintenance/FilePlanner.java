@@ -38,6 +38,21 @@ public final class FilePlanner {
     /** Rewriting this fraction of a write buffer's rows costs about as much as writing a file at all. */
     private static final int TINY_FILE_DIVISOR = 128;
 
+    /** A rewrite frees no row or file that a pin still reads, so removing one counts only this much. */
+    private static final double PINNED_ROW_WEIGHT = 0.1;
+
+    /** Pins defer no rewrite once this fraction of a table's rows is dead, which keeps scans within 1.5 times the live rows. */
+    private static final double MAX_DEFERRED_FRACTION = 0.32;
+
+    /** Nor do they once a table has this many more row groups than files of a third of the largest size would make. */
+    private static final int MAX_DEFERRED_FILE_COUNT = 64;
+
+    /**
+     * Lifts both limits. Sixty staggered pins on a small, hot table then retain a quarter less, but scans read up to 2.4 times the live rows, so it
+     * is off. Turn it on if the object store's space matters more. See journal/decisions/pin-retention.md.
+     */
+    private static final boolean DEFERS_WITHOUT_LIMIT = Boolean.getBoolean("livemirror.deferPinnedRewrites");
+
     private final TableStore table;
     private final RowGroupList groups;
     private final StorageConfiguration configuration;
@@ -149,7 +164,12 @@ public final class FilePlanner {
     RewriteSearch startRewriteSearch(long deadRowCount, Predicate<RowGroup> isCandidate) {
         boolean hasTooManyDeadRows = deadRowCount
                 > MAX_DEAD_FRACTION * table.getTracker().getTotals().uploadedRowCount();
-        return new RewriteSearch(hasTooManyDeadRows, isCandidate);
+        long rowCount = table.getTracker().getTotals().uploadedRowCount();
+        boolean mayDefer = DEFERS_WITHOUT_LIMIT
+                || (deadRowCount <= MAX_DEFERRED_FRACTION * rowCount
+                        && groups.getSize()
+                                <= MAX_DEFERRED_FILE_COUNT + 3 * rowCount / configuration.maxFileRowCount());
+        return new RewriteSearch(hasTooManyDeadRows, mayDefer ? PINNED_ROW_WEIGHT : 1, isCandidate);
     }
 
     /**
@@ -159,12 +179,14 @@ public final class FilePlanner {
     final class RewriteSearch {
         private final Predicate<RowGroup> isCandidate;
         private final boolean hasTooManyDeadRows;
+        private final double pinnedRowWeight;
         private double bestScore;
         private int bestStart;
         private int bestEnd;
 
-        private RewriteSearch(boolean hasTooManyDeadRows, Predicate<RowGroup> isCandidate) {
+        private RewriteSearch(boolean hasTooManyDeadRows, double pinnedRowWeight, Predicate<RowGroup> isCandidate) {
             this.isCandidate = isCandidate;
+            this.pinnedRowWeight = pinnedRowWeight;
             this.hasTooManyDeadRows = hasTooManyDeadRows;
         }
 
@@ -180,7 +202,7 @@ public final class FilePlanner {
                 Range range = new Range(start);
                 while (range.end < candidateEnd && (range.end == start || range.canAddNextGroup())) {
                     range.addNextGroup();
-                    double ratio = range.computeRatio();
+                    double ratio = range.computeRatio(pinnedRowWeight);
                     double score = ratio * range.computeAgeWeight();
                     boolean isEligible =
                             hasTooManyDeadRows ? ratio > MAX_DEAD_FRACTION / (1 - MAX_DEAD_FRACTION) : score > 1;
@@ -213,6 +235,7 @@ public final class FilePlanner {
         private long keptRowCount;
         private long keptBytes;
         private long deadRowCount;
+        private long pinnedRowCount;
         private int largestKeptRowCount;
 
         Range(int start) {
@@ -236,6 +259,7 @@ public final class FilePlanner {
             keptRowCount += next.keptRowCount;
             keptBytes += next.keptBytes;
             deadRowCount += next.group.getStoredRowCount() - next.keptRowCount;
+            pinnedRowCount += next.group.getChain().getCollapsedRowCount();
             largestKeptRowCount = Math.max(largestKeptRowCount, next.keptRowCount);
         }
 
@@ -255,7 +279,7 @@ public final class FilePlanner {
         }
 
         /** Returns the dead rows and the cost of the files that a rewrite removes, per row that it copies. */
-        double computeRatio() {
+        double computeRatio(double pinnedRowWeight) {
             long narrowFileCost = configuration.maxFileRowCount() / FILE_COST_DIVISOR;
             if (deadRowCount > keptRowCount / 8) {
                 // These files will be rewritten anyway. In a small table, the merge would decide when, and copy rows
@@ -268,7 +292,10 @@ public final class FilePlanner {
             long fileCost = narrowFileCost * NARROW_ROW_BYTES / Math.max(NARROW_ROW_BYTES, rowBytes);
             // Merging counts only if the result is thrice its largest input, so a row is merged a few times at most.
             long mergeBenefit = 3L * largestKeptRowCount <= keptRowCount ? (long) (end - start - 1) * fileCost : 0;
-            return (double) (deadRowCount + mergeBenefit) / (keptRowCount + fileCost / 8 + 1);
+            return (deadRowCount
+                            - (1 - pinnedRowWeight) * pinnedRowCount
+                            + (pinnedRowCount > 0 ? pinnedRowWeight : 1) * mergeBenefit)
+                    / (keptRowCount + fileCost / 8 + 1);
         }
     }
 

@@ -1,8 +1,8 @@
 package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.SourceStore;
-import io.livemirror.storage.secondary.LocalIndexes;
 import io.livemirror.storage.TableSet;
+import io.livemirror.storage.secondary.LocalIndexes;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;

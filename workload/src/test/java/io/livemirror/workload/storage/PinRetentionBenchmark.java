@@ -110,7 +110,7 @@ public final class PinRetentionBenchmark implements Clock, StoreListener, Servin
         for (long micros = BATCH_MICROS; micros <= durationMicros; micros += BATCH_MICROS) {
             long timestamp = EPOCH_MICROS + micros;
             advanceSource(timestamp);
-            if (micros % pinIntervalMicros == SECOND_MICROS) {
+            if ((micros - SECOND_MICROS) % pinIntervalMicros == 0) {
                 SnapshotLease lease = new SnapshotLease(micros, timestamp, BitSet.valueOf(new long[] {1}), true, 0, 0);
                 leases.add(lease);
                 pins.addLease(lease);

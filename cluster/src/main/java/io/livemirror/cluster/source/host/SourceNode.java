@@ -21,6 +21,7 @@ import io.livemirror.cluster.source.ingest.IngestErrors;
 import io.livemirror.cluster.source.ingest.LocalStream;
 import io.livemirror.cluster.source.object.ObjectService;
 import io.livemirror.cluster.source.pin.ClusterPins;
+import io.livemirror.cluster.source.pin.SnapshotLease;
 import io.livemirror.cluster.source.replay.ReplayEnvironment;
 import io.livemirror.cluster.source.replay.ReplayPacer;
 import io.livemirror.cluster.source.replay.ReplaySession;
@@ -221,9 +222,9 @@ public final class SourceNode implements IngestService, ServingStores {
     public long runCycle() {
         long logDelayNanos = Math.min(replayEnvironment.pacer().runCycle(), log.runCycle());
         logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
-        long[] pinnedTimestamps = pins.findRetainedTimestamps();
-        if (pinnedTimestamps != null) {
-            objects.setPinnedTimestamps(pinnedTimestamps);
+        List<SnapshotLease> retainedLeases = pins.findRetainedLeases();
+        if (retainedLeases != null) {
+            objects.setRetainedLeases(retainedLeases);
         }
         return Math.min(logDelayNanos, Math.min(exchange.runCycle(), objects.runCycle()));
     }
