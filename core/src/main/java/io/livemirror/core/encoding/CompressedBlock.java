@@ -7,7 +7,7 @@ import java.lang.foreign.MemorySegment;
 
 /** Byte strings as codes of the column's symbols. The statistics bound the decoded lengths. */
 public record CompressedBlock(BytesBlock codes, SymbolTable symbols) implements ColumnBlock {
-    /** Holds at most the codes of one block, which is below {@link LargeBytesBlock#THRESHOLD_BYTES}. */
+    /** Holds at most the codes of one block, whose size the writer bounds. */
     private static final ThreadLocal<VectorBuffer> CODE_BUFFERS =
             ThreadLocal.withInitial(() -> new VectorBuffer(DataType.BYTEA));
 

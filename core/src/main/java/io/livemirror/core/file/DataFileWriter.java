@@ -35,6 +35,13 @@ public final class DataFileWriter {
     private static final int OUTPUT_BUFFER_SIZE = 1 << 17;
     private static final int SMALL_OUTPUT_BUFFER_SIZE = 1 << 13;
     private static final int MAX_SMALL_ROW_COUNT = 256;
+    /** Compressing a block takes five times its size, in each of up to 16 threads. */
+    private static final long MAX_COMPRESSED_BLOCK_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 1024, LargeBytesBlock.THRESHOLD_BYTES, 8 << 20);
+
+    /** A scan sizes its batches by a compressed block's mean value, so with a longer one the block has the lower limit. */
+    private static final int MAX_COMPRESSED_VALUE_BYTES = 64 << 10;
+
     /** Plain blocks start on a cache line, so that they stay where a read has put them. */
     private static final int ALIGNMENT = 64;
 
@@ -90,13 +97,7 @@ public final class DataFileWriter {
                 FileFormat.allocateBuffer(EncodedColumn.countBlocks(rowCount) * FileFormat.DIRECTORY_ENTRY_SIZE);
         ColumnStatistics statistics = ColumnStatistics.EMPTY;
         for (List<SliceRange> ranges : splitIntoBlocks(slices)) {
-            boolean isLarge = type.getPhysicalType() != PhysicalType.LONG
-                    && ranges.stream()
-                                    .mapToLong(
-                                            range -> (long) range.column.getMaxByteLength() * (range.to - range.from))
-                                    .sum()
-                            > LargeBytesBlock.THRESHOLD_BYTES
-                    && ranges.stream().mapToLong(SliceRange::sumByteLengths).sum() > LargeBytesBlock.THRESHOLD_BYTES;
+            boolean isLarge = type.getPhysicalType() != PhysicalType.LONG && isLargeBlock(ranges);
             statistics = statistics.merge(
                     isLarge
                             ? writeLargeBlock(ranges, directory)
@@ -169,6 +170,19 @@ public final class DataFileWriter {
             }
         }
         return blocks;
+    }
+
+    /** Returns whether the strings of {@code ranges} are too many bytes to be encoded on the heap. */
+    private boolean isLargeBlock(List<SliceRange> ranges) {
+        long maxBytes = 0;
+        boolean isCompressible = packsBits && symbolsByColumnId != null;
+        for (SliceRange range : ranges) {
+            maxBytes += (long) range.column.getMaxByteLength() * (range.to - range.from);
+            isCompressible &= range.column.getMaxByteLength() <= MAX_COMPRESSED_VALUE_BYTES;
+        }
+        long limitBytes = isCompressible ? MAX_COMPRESSED_BLOCK_BYTES : LargeBytesBlock.THRESHOLD_BYTES;
+        return maxBytes > limitBytes
+                && ranges.stream().mapToLong(SliceRange::sumByteLengths).sum() > limitBytes;
     }
 
     /** Copies each value from its source to the output through a small array. */

@@ -61,6 +61,22 @@ class CompressionTest {
     }
 
     @Test
+    void blocksAboveOneMebibyteShrinkToo() throws IOException {
+        List<Object> values =
+                generateValues(row -> row % 50 == 0 ? null : createSentence().repeat(8));
+
+        DataFile file = writeValues(DataType.TEXT, values);
+
+        long byteCount = values.stream()
+                .mapToLong(value -> String.valueOf(value).length())
+                .sum();
+        assertThat(byteCount).isGreaterThan(600L * ROW_COUNT);
+        assertThat(file.getByteSize()).isLessThan(byteCount / 2);
+        checkValues(file, values);
+        checkRewrite(List.of(file), List.of(values));
+    }
+
+    @Test
     void rewriteMergesFilesWithEqualOrDifferentSymbols() throws IOException {
         List<Object> sentences = generateValues(row -> row % 7 == 0 ? null : createSentence());
         List<Object> links =
