@@ -25,7 +25,9 @@ final class HuffmanCodec {
     private static final int MIN_CONTEXT_BYTES = 2048;
 
     private static final byte[] CONTEXTS = new byte[SymbolSet.MAX_SIZE];
-    private static final byte[] SINGLE_CONTEXT = new byte[SymbolSet.MAX_SIZE];
+
+    /** A symbol after which the context is 0. */
+    private static final int FIRST_CONTEXT_SYMBOL = 'a';
 
     static {
         for (int symbol = 0; symbol < CONTEXTS.length; symbol++) {
@@ -86,13 +88,15 @@ final class HuffmanCodec {
         for (int context = 0; context < codes.length; context++) {
             codes[context].writeCode(output, symbolCodes, context * SymbolSet.MAX_SIZE);
         }
-        byte[] contexts = codes.length == 1 ? SINGLE_CONTEXT : CONTEXTS;
+        for (int context = codes.length; context < CONTEXT_COUNT; context++) {
+            System.arraycopy(symbolCodes, 0, symbolCodes, context * SymbolSet.MAX_SIZE, SymbolSet.MAX_SIZE);
+        }
         int directoryStart = output.advance(STREAM_COUNT * Integer.BYTES);
         int start = output.advance((bitCount + 7) / 8);
         for (int stream = 0, bitOffset = 0; stream < STREAM_COUNT; stream++) {
             int end = computeStreamStart(stream + 1, length);
-            bitOffset = encodeStream(
-                    contexts, text, computeStreamStart(stream, length), end, output.getBytes(), start, bitOffset);
+            bitOffset =
+                    encodeStream(text, computeStreamStart(stream, length), end, output.getBytes(), start, bitOffset);
             ByteArrays.putInt(output.getBytes(), directoryStart + stream * Integer.BYTES, bitOffset);
         }
         return true;
@@ -101,18 +105,21 @@ final class HuffmanCodec {
     private void countSymbols(byte[] text, int length) {
         Arrays.fill(contextCounts, 0);
         for (int stream = 0; stream < STREAM_COUNT; stream++) {
-            int end = computeStreamStart(stream + 1, length);
-            for (int index = computeStreamStart(stream, length), context = 0; index < end; index++) {
-                int symbol = text[index] & 0xFF;
-                contextCounts[context * SymbolSet.MAX_SIZE + symbol]++;
-                context = CONTEXTS[symbol];
-            }
+            countStream(text, computeStreamStart(stream, length), computeStreamStart(stream + 1, length));
         }
         Arrays.fill(counts, 0);
         for (int offset = 0; offset < contextCounts.length; offset += counts.length) {
             for (int symbol = 0; symbol < counts.length; symbol++) {
                 counts[symbol] += contextCounts[offset + symbol];
             }
+        }
+    }
+
+    private void countStream(byte[] text, int from, int to) {
+        int[] target = contextCounts;
+        target[text[from] & 0xFF]++;
+        for (int index = from + 1; index < to; index++) {
+            target[(CONTEXTS[text[index - 1] & 0xFF] << Byte.SIZE | (text[index] & 0xFF)) & (target.length - 1)]++;
         }
     }
 
@@ -125,34 +132,42 @@ final class HuffmanCodec {
     }
 
     /** Returns the bit offset after the codes. */
-    private int encodeStream(byte[] contexts, byte[] text, int from, int to, byte[] target, int start, int bitOffset) {
+    private int encodeStream(byte[] text, int from, int to, byte[] target, int start, int bitOffset) {
         int position = start + (bitOffset >>> 3);
         int usedBitCount = bitOffset & 7;
         long word = target[position] & ((1 << usedBitCount) - 1);
         int[] codes = symbolCodes;
-        int context = 0;
+        int previous = FIRST_CONTEXT_SYMBOL;
         int index = from;
-        for (; index + GROUP_SIZE <= to; index += GROUP_SIZE) {
-            for (int offset = 0; offset < GROUP_SIZE; offset++) {
-                int symbol = text[index + offset] & 0xFF;
-                int code = codes[context * SymbolSet.MAX_SIZE + symbol];
-                context = contexts[symbol];
-                word |= (long) (code >>> Byte.SIZE) << usedBitCount;
-                usedBitCount += code & 0xFF;
-            }
+        for (; index <= to - GROUP_SIZE; index += GROUP_SIZE) {
+            int first = findCode(codes, previous, text[index]);
+            int second = findCode(codes, text[index], text[index + 1]);
+            int third = findCode(codes, text[index + 1], text[index + 2]);
+            previous = text[index + 3];
+            int fourth = findCode(codes, text[index + 2], previous);
+            // A shift uses only the low bits of a code, or of a sum of codes, which are its length.
+            long firstPair = first >>> Byte.SIZE | (long) (second >>> Byte.SIZE) << first;
+            long secondPair = third >>> Byte.SIZE | (long) (fourth >>> Byte.SIZE) << third;
+            word |= (firstPair | secondPair << (first + second)) << usedBitCount;
+            usedBitCount += (first + second + third + fourth) & 0xFF;
             ByteArrays.putLong(target, position, word);
             position += usedBitCount >>> 3;
             word >>>= usedBitCount & ~7;
             usedBitCount &= 7;
         }
         for (; index < to; index++) {
-            int code = codes[context * SymbolSet.MAX_SIZE + (text[index] & 0xFF)];
-            context = contexts[text[index] & 0xFF];
+            int code = findCode(codes, previous, text[index]);
+            previous = text[index];
             word |= (long) (code >>> Byte.SIZE) << usedBitCount;
             usedBitCount += code & 0xFF;
         }
         ByteArrays.putLong(target, position, word);
         return (position - start) * Byte.SIZE + usedBitCount;
+    }
+
+    /** The last mask only spares the bounds check. */
+    private static int findCode(int[] codes, int previous, int symbol) {
+        return codes[(CONTEXTS[previous & 0xFF] << Byte.SIZE | (symbol & 0xFF)) & (codes.length - 1)];
     }
 
     private static int computeStreamStart(int stream, int length) {

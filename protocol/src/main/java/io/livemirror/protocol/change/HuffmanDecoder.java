@@ -9,7 +9,7 @@ import static io.livemirror.protocol.change.HuffmanCodec.STREAM_COUNT;
 import io.livemirror.core.memory.ByteArrays;
 
 /**
- * Reads what {@link HuffmanCodec} wrote. A stream's <em>cursor</em> is its last table entry above its bit offset.
+ * Reads what {@link HuffmanCodec} wrote.
  *
  * <pre>
  * entry: symbol: 8 bits | the next context: 2 bits | the length of the code: 6 bits
@@ -67,48 +67,52 @@ final class HuffmanDecoder {
         int bitCount = endOffsets[3];
         int start = input.advance(Math.ceilDiv(bitCount, 8));
         int streamLength = HuffmanCodec.computeStreamLength(length);
-        long cursor0 = 0;
-        long cursor1 = endOffsets[0];
-        long cursor2 = endOffsets[1];
-        long cursor3 = endOffsets[2];
+        int offset0 = 0;
+        int offset1 = endOffsets[0];
+        int offset2 = endOffsets[1];
+        int offset3 = endOffsets[2];
+        int entry0 = 0;
+        int entry1 = 0;
+        int entry2 = 0;
+        int entry3 = 0;
         int index = 0;
         for (;
-                index < streamLength
-                        && Math.max(Math.max((int) cursor0, (int) cursor1), Math.max((int) cursor2, (int) cursor3))
-                                <= bitCount;
+                index < streamLength && Math.max(Math.max(offset0, offset1), Math.max(offset2, offset3)) <= bitCount;
                 index += GROUP_SIZE) {
-            cursor0 = decodeGroup(table, source, start, cursor0, text, index);
-            cursor1 = decodeGroup(table, source, start, cursor1, text, index + streamLength);
-            cursor2 = decodeGroup(table, source, start, cursor2, text, index + 2 * streamLength);
-            cursor3 = decodeGroup(table, source, start, cursor3, text, index + 3 * streamLength);
+            // The position of the highest set bit counts the consumed bits.
+            long bits0 = loadBits(source, start, offset0) | Long.MIN_VALUE;
+            long bits1 = loadBits(source, start, offset1) | Long.MIN_VALUE;
+            long bits2 = loadBits(source, start, offset2) | Long.MIN_VALUE;
+            long bits3 = loadBits(source, start, offset3) | Long.MIN_VALUE;
+            // The streams alternate after each symbol. A shift uses only the 6 bits of an entry's length.
+            for (int step = 0; step < GROUP_SIZE; step++) {
+                int position = index + step;
+                entry0 = findEntry(table, entry0, bits0);
+                entry1 = findEntry(table, entry1, bits1);
+                entry2 = findEntry(table, entry2, bits2);
+                entry3 = findEntry(table, entry3, bits3);
+                bits0 >>>= entry0;
+                bits1 >>>= entry1;
+                bits2 >>>= entry2;
+                bits3 >>>= entry3;
+                text[position] = (byte) (entry0 >> Byte.SIZE);
+                text[position + streamLength] = (byte) (entry1 >> Byte.SIZE);
+                text[position + 2 * streamLength] = (byte) (entry2 >> Byte.SIZE);
+                text[position + 3 * streamLength] = (byte) (entry3 >> Byte.SIZE);
+            }
+            offset0 += Long.numberOfLeadingZeros(bits0);
+            offset1 += Long.numberOfLeadingZeros(bits1);
+            offset2 += Long.numberOfLeadingZeros(bits2);
+            offset3 += Long.numberOfLeadingZeros(bits3);
         }
-        int bitOffset = (int) cursor3;
-        int entry = (int) (cursor3 >>> Integer.SIZE);
-        for (index += 3 * streamLength; index < length && bitOffset <= bitCount; index++) {
-            entry = findEntry(table, entry, loadBits(source, start, bitOffset));
-            text[index] = (byte) (entry >> Byte.SIZE);
-            bitOffset += entry & LENGTH_MASK;
+        for (index += 3 * streamLength; index < length && offset3 <= bitCount; index++) {
+            entry3 = findEntry(table, entry3, loadBits(source, start, offset3));
+            text[index] = (byte) (entry3 >> Byte.SIZE);
+            offset3 += entry3 & LENGTH_MASK;
         }
-        if ((int) cursor0 != endOffsets[0]
-                || (int) cursor1 != endOffsets[1]
-                || (int) cursor2 != endOffsets[2]
-                || bitOffset != bitCount) {
+        if (offset0 != endOffsets[0] || offset1 != endOffsets[1] || offset2 != endOffsets[2] || offset3 != bitCount) {
             throw createMalformed("a Huffman stream does not have its declared length");
         }
-    }
-
-    /** Returns the cursor after the group. A shift uses only the 6 bits of an entry's length. */
-    private static long decodeGroup(char[] table, byte[] source, int start, long cursor, byte[] text, int index) {
-        long bits = loadBits(source, start, (int) cursor);
-        int first = findEntry(table, (int) (cursor >>> Integer.SIZE), bits);
-        bits >>>= first;
-        int second = findEntry(table, first, bits);
-        bits >>>= second;
-        int third = findEntry(table, second, bits);
-        int fourth = findEntry(table, third, bits >>> third);
-        ByteArrays.putInt(
-                text, index, first >>> 8 | (second & 0xFF00) | (third & 0xFF00) << 8 | (fourth & 0xFF00) << 16);
-        return (long) fourth << Integer.SIZE | ((int) cursor + ((first + second + third + fourth) & LENGTH_MASK));
     }
 
     private static int findEntry(char[] table, int previousEntry, long bits) {
