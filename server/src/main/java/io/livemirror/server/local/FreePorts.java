@@ -5,14 +5,15 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
  * Reserves unused loopback ports for temporary clusters. A reservation is a UDP socket on the range's first port, which
- * leaves the TCP ports free, excludes other processes even while a node restarts, and ends when this process exits.
+ * leaves the TCP ports free, excludes other processes even while a node restarts, and ends when it is released or this
+ * process exits.
  */
 public final class FreePorts {
     /** The candidates lie below Linux's ephemeral range, so outgoing connections cannot take them later. */
@@ -20,7 +21,7 @@ public final class FreePorts {
 
     private static final int RANGE_COUNT = 200;
 
-    private static final List<DatagramSocket> RESERVATIONS = new CopyOnWriteArrayList<>();
+    private static final Map<Integer, DatagramSocket> RESERVATIONS = new ConcurrentHashMap<>();
 
     private FreePorts() {}
 
@@ -46,11 +47,19 @@ public final class FreePorts {
         }
         if (IntStream.range(basePort, basePort + LocalClusterOptions.PORT_RANGE_SIZE)
                 .allMatch(FreePorts::isFree)) {
-            RESERVATIONS.add(reservation);
+            RESERVATIONS.put(basePort, reservation);
             return true;
         }
         reservation.close();
         return false;
+    }
+
+    /** Ends this process's reservation of the range that starts at {@code basePort}, if it has one. */
+    public static void releaseRange(int basePort) {
+        DatagramSocket reservation = RESERVATIONS.remove(basePort);
+        if (reservation != null) {
+            reservation.close();
+        }
     }
 
     static boolean isFree(int port) {
