@@ -9,9 +9,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +122,12 @@ final class ObjectCache {
 
     void recordUse(CachedObject object) {
         object.recordUse(time.get());
+    }
+
+    synchronized Set<String> listKeys(String prefix) {
+        return objects.keySet().stream()
+                .filter(key -> key.startsWith(prefix))
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     synchronized void removeObject(String key) throws IOException {

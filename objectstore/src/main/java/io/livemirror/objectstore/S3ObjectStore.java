@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /** An object store in S3. Objects are read from a local cache, which uploads fill and parallel ranged reads refill. */
 public final class S3ObjectStore implements ObjectStore {
@@ -80,6 +81,15 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public void invalidate(String key) throws IOException {
         cache.removeObject(key);
+    }
+
+    @Override
+    public void discardDeletedCopies(String prefix) throws IOException {
+        Set<String> keys = cache.listKeys(prefix);
+        bucket.list(prefix).forEach(keys::remove);
+        for (String key : keys) {
+            cache.removeObject(key);
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.connector.ConnectorHost;
 import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.UrlCipher;
+import io.livemirror.cluster.erasure.ErasureService;
 import io.livemirror.cluster.query.QueryService;
 import io.livemirror.cluster.query.QueryServiceOptions;
 import io.livemirror.cluster.recovery.PeerCalls;
@@ -91,7 +92,8 @@ final class TestServer implements AutoCloseable {
                 new ConnectorServices(catalogService, host, queries, objectStore, cipher, directory.resolve("spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         TableFileStore tableFiles = addService(new TableFileStore(1, objectStore, storage.getBufferPool()));
-        fileCollector = addService(new TableFileCollector(tableFiles, catalogService, new PeerCalls(transport)));
+        PeerCalls peerCalls = new PeerCalls(transport);
+        fileCollector = addService(new TableFileCollector(tableFiles, catalogService, peerCalls));
         SnapshotService snapshots = addService(SnapshotService.start(catalogService, objectStore, storage, host));
         queries.setNamedSnapshots(snapshots.getOpenSnapshots());
         sqlService = addService(new SqlService(new SqlEnvironment(
@@ -105,6 +107,7 @@ final class TestServer implements AutoCloseable {
                 tableFiles,
                 addService(QueryHistory.open(directory.resolve("query-history"))),
                 snapshots.getOpenSnapshots(),
+                new ErasureService(catalogService, objectStore, storage, host, peerCalls),
                 Clock.SYSTEM,
                 false)));
         port = addListener(new PgwireOptions(ANY_PORT, null, false));

@@ -193,6 +193,7 @@ final class StatementExecutor {
     private String runCommand(Portal portal, Statement statement, Mode mode) {
         boolean isInBlock = mode.isInScriptBlock() || state.transaction.isExplicit();
         return switch (statement) {
+            case Statement.VacuumFull vacuum -> new VacuumCommand(state, queries).runVacuum(vacuum);
             case Statement.CopyTo copy -> runCopy(portal, copy);
             case DefinitionStatement.CreateSnapshot create ->
                 new SnapshotCreation(state, queries, writes).createSnapshot(create);

@@ -6,6 +6,7 @@ import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.execution.scheduler.QueryUsage;
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.ParsedStatement;
+import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.ast.WriteStatement;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.system.HistoryEntry;
@@ -30,7 +31,8 @@ final class StatementTrace {
         this.state = state;
         kind = parsed != null
                         && (parsed.statement() instanceof DefinitionStatement
-                                || parsed.statement() instanceof WriteStatement.CreateTableAs)
+                                || parsed.statement() instanceof WriteStatement.CreateTableAs
+                                || parsed.statement() instanceof Statement.VacuumFull)
                 ? HistoryEntry.Kind.DEFINITION
                 : HistoryEntry.Kind.STATEMENT;
         text = parsed == null

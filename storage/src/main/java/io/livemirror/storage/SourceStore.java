@@ -177,6 +177,9 @@ public interface SourceStore extends AutoCloseable {
     /** Returns the objects of the last committed checkpoint, oldest first. Thread-safe. */
     List<ObjectName> listCommittedObjects();
 
+    /** Starts or continues a purge. Thread-safe. */
+    PurgeProgress requestPurge(PurgeRequest request);
+
     /** Returns the statistics of all tables, without their column ranges. Thread-safe. */
     List<TableStatistics> getTableStatistics();
 

@@ -3,6 +3,7 @@ package io.livemirror.system;
 import io.livemirror.cluster.catalog.CatalogPropagator;
 import io.livemirror.cluster.catalog.CatalogService;
 import io.livemirror.cluster.connector.ConnectorHost;
+import io.livemirror.cluster.erasure.ErasureService;
 import io.livemirror.cluster.query.QueryGateway;
 import io.livemirror.cluster.snapshot.OpenSnapshots;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -27,5 +28,6 @@ public record SqlEnvironment(
         TableFileStore tableFiles,
         QueryHistory history,
         OpenSnapshots namedSnapshots,
+        ErasureService erasures,
         Clock clock,
         boolean requiresPassword) {}

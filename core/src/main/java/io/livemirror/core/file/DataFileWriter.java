@@ -22,6 +22,7 @@ import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams one data file, a column at a time, in constant memory. The layout is in docs/internals/data-files.md. */
 public final class DataFileWriter {
+    /** In place of a table's symbols, makes a file choose its own. Those of other files have fragments of their values. */
+    public static final Map<Integer, SymbolTable> NEW_SYMBOLS = Collections.unmodifiableMap(new HashMap<>());
+
     private static final int OUTPUT_BUFFER_SIZE = 1 << 17;
     private static final int SMALL_OUTPUT_BUFFER_SIZE = 1 << 13;
     private static final int MAX_SMALL_ROW_COUNT = 256;
@@ -51,6 +55,7 @@ public final class DataFileWriter {
     private final int rowCount;
     private final boolean packsBits;
     private final @Nullable Map<Integer, SymbolTable> symbolsByColumnId;
+    private final boolean sharesSymbols;
     private final List<ByteBuffer> columnEntries = new ArrayList<>();
     private final Map<Integer, Extent> sections = new TreeMap<>();
     /** For a small file, in which allocating a column's buffer would cost more than writing it. */
@@ -67,6 +72,7 @@ public final class DataFileWriter {
      * Like the above, but prefers the symbols of the table's earlier files, and adds its own to {@code symbolsByColumnId}. If that is
      * null, it compresses no text. Without {@code packsBits}, it writes the format of feature level 2.
      */
+    @SuppressWarnings("ReferenceEquality")
     public DataFileWriter(
             OutputStream output,
             int rowCount,
@@ -74,6 +80,7 @@ public final class DataFileWriter {
             boolean packsBits) {
         this.packsBits = packsBits;
         this.symbolsByColumnId = symbolsByColumnId;
+        sharesSymbols = symbolsByColumnId != NEW_SYMBOLS;
         this.output = new BufferedOutputStream(
                 output, rowCount <= MAX_SMALL_ROW_COUNT ? SMALL_OUTPUT_BUFFER_SIZE : OUTPUT_BUFFER_SIZE);
         this.rowCount = rowCount;
@@ -111,7 +118,7 @@ public final class DataFileWriter {
                 .putInt(storedType.precision())
                 .putInt(storedType.scale());
         entry.putLong(statistics.minimum()).putLong(statistics.maximum()).put((byte) (statistics.hasNulls() ? 1 : 0));
-        if (symbolsByColumnId != null && compressor.getSymbols() != null) {
+        if (sharesSymbols && symbolsByColumnId != null && compressor.getSymbols() != null) {
             symbolsByColumnId.put(columnId, compressor.getSymbols());
         }
         writeExtent(serializeDictionary(encoder.getDictionary(), compressor.getUsedSymbols()))
@@ -234,7 +241,7 @@ public final class DataFileWriter {
             ByteBuffer directory)
             throws IOException {
         EncodedBlock block;
-        if (ranges.stream().allMatch(range -> compressor.acceptsCodes(range.findSymbols()))) {
+        if (sharesSymbols && ranges.stream().allMatch(range -> compressor.acceptsCodes(range.findSymbols()))) {
             int maxLength = 0;
             for (SliceRange range : ranges) {
                 ((FileColumnReader) range.column).gatherCodes(range.rowIndexes, range.from, range.to, buffer);

@@ -370,6 +370,11 @@ public final class RaftGroup {
         return node.computeRetention(log);
     }
 
+    /** Returns whether an erasure of the write-ahead log waits for this group to truncate. */
+    public boolean delaysErasure() {
+        return node.getWal().awaitsRelease(log.getFirstPosition());
+    }
+
     /** Returns the fraction of the node's log budget, on disk or on the heap, that this group's own entries take. */
     public double computeOwnShare() {
         LogOptions options = node.getOptions();

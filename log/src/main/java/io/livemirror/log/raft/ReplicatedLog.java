@@ -248,6 +248,12 @@ public final class ReplicatedLog implements Closeable {
         }
     }
 
+    /** Returns whether this node has no entry of a group up to {@code index}. */
+    public boolean hasTruncated(int groupId, long index) {
+        RaftGroup group = groups.get(groupId);
+        return group == null || group.getLog().getSnapshot().index() >= index;
+    }
+
     long measureUsableBytes() {
         try {
             return environment.disk().getUsableBytes(environment.directory());

@@ -37,6 +37,12 @@ final class SegmentWriter {
     private Segment current;
     private long releasedGeneration;
     private double peakLiveCount;
+    // Erasures are numbered. No file is reused while one is unfinished.
+    private volatile long requestedErasure;
+
+    private long startedErasure;
+    private volatile long lastReusedGeneration;
+    private volatile long finishedErasure;
     private volatile boolean isDiskLow;
 
     private volatile boolean isStopping;
@@ -76,6 +82,9 @@ final class SegmentWriter {
         if (isDiskLow) {
             deleteUnusedSegments();
         }
+        if (finishedErasure < requestedErasure) {
+            eraseSegments(requestedErasure);
+        }
         return positions;
     }
 
@@ -84,6 +93,16 @@ final class SegmentWriter {
         if (isDiskLow != isLow) {
             isDiskLow = isLow;
         }
+    }
+
+    /** Makes later writes delete each present file once it is released. Any thread may call it. */
+    void requestErasure(long erasureNumber) {
+        requestedErasure = erasureNumber;
+    }
+
+    /** Any thread may call it. */
+    boolean hasErased(long erasureNumber) {
+        return finishedErasure >= erasureNumber;
     }
 
     /** Makes a write that waits for disk space fail. Any thread may call it. */
@@ -165,6 +184,28 @@ final class SegmentWriter {
         }
     }
 
+    /** A reused file keeps its earlier frames beyond its end, so those that were reused before the request are deleted too. */
+    private void eraseSegments(long erasureNumber) throws IOException {
+        if (startedErasure < erasureNumber) {
+            startedErasure = erasureNumber;
+            lastReusedGeneration = current.generation;
+        }
+        if (current.generation <= lastReusedGeneration || liveSegments.firstKey() < releasedGeneration) {
+            current = startSegment(current.generation + 1);
+        }
+        if (!freeSegments.isEmpty()) {
+            disk.deleteGradually(removeFreeSegment());
+        } else if (liveSegments.firstKey() > lastReusedGeneration) {
+            disk.syncDirectory(directory);
+            finishedErasure = erasureNumber;
+        }
+    }
+
+    /** Any thread may call it. */
+    boolean awaitsRelease(long position) {
+        return finishedErasure < requestedErasure && Segment.extractGeneration(position) <= lastReusedGeneration;
+    }
+
     private Path removeFreeSegment() throws IOException {
         Segment surplus = freeSegments.removeLast();
         surplus.file.close();
@@ -172,7 +213,9 @@ final class SegmentWriter {
     }
 
     private Segment startSegment(long generation) throws IOException {
-        Segment free = freeSegments.isEmpty() ? createFile(generation) : freeSegments.removeFirst();
+        Segment free = freeSegments.isEmpty() || finishedErasure < requestedErasure
+                ? createFile(generation)
+                : freeSegments.removeFirst();
         Segment segment = new Segment(free.path, free.file, generation, random.nextLong());
         writeHeader(segment);
         liveSegments.put(generation, segment);

@@ -19,6 +19,8 @@ import org.agrona.BitUtil;
  * </pre>
  */
 final class WalFormat {
+    private static final byte[] ZERO_PADDING = new byte[Disk.BLOCK_BYTES];
+
     static final int VERSION = 2;
     static final int FRAME_HEADER_BYTES = 24;
     static final int GENERATION_OFFSET = 8;
@@ -76,7 +78,10 @@ final class WalFormat {
                 .putLong(GENERATION_OFFSET, segment.generation)
                 .putLong(SALT_OFFSET, segment.salt)
                 .putInt(0, computeFrameChecksum(frame, 0, length));
-        frame.limit(alignToBlock(length)).position(0);
+        // The buffer is reused, so its padding would copy the rows of earlier frames to new files.
+        frame.limit(alignToBlock(length))
+                .put(ZERO_PADDING, 0, alignToBlock(length) - length)
+                .position(0);
     }
 
     /** Returns the length that the frame at {@code offset} states, without checking it. */

@@ -38,6 +38,7 @@ public final class WriteAheadLog implements Closeable {
     private long writtenBytes;
     private long endPosition;
     private long releasedPosition;
+    private long erasureCount;
     private boolean writing;
     private long writeStartNanos;
     private boolean endsWithEntry;
@@ -227,6 +228,26 @@ public final class WriteAheadLog implements Closeable {
     /** Returns how long the write in progress has taken, or 0. */
     public long getWriteAgeNanos() {
         return writing ? environment.clock().getMonotonicNanos() - writeStartNanos : 0;
+    }
+
+    /** Starts to delete all present files, as their entries are released, and returns a number for {@link #continueErasure}. */
+    public long startErasure() {
+        writer.requestErasure(++erasureCount);
+        return erasureCount;
+    }
+
+    /** Returns whether the files are deleted. Only a write deletes one, so this queues an empty frame. */
+    public boolean continueErasure(long erasureNumber) {
+        if (writer.hasErased(erasureNumber)) {
+            return true;
+        }
+        append(new WalRecord.Release(releasedPosition));
+        return false;
+    }
+
+    /** Returns whether an erasure waits for the release of the entry at {@code position}. */
+    public boolean awaitsRelease(long position) {
+        return writer.awaitsRelease(position);
     }
 
     /** While {@code isLow}, each write also deletes the files that are kept for reuse. */

@@ -9,6 +9,7 @@ import io.livemirror.cluster.catalog.RoleDefinition;
 import io.livemirror.cluster.connector.ConnectorHost;
 import io.livemirror.cluster.connector.ConnectorServices;
 import io.livemirror.cluster.connector.UrlCipher;
+import io.livemirror.cluster.erasure.ErasureService;
 import io.livemirror.cluster.identity.NodeIdentity;
 import io.livemirror.cluster.identity.NodeRegistration;
 import io.livemirror.cluster.identity.NodeReplacement;
@@ -206,6 +207,7 @@ final class Node {
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         TableFileStore tableFiles =
                 addService(new TableFileStore(config.node().id(), objectStore, storage.getBufferPool()));
+        PeerCalls peerCalls = new PeerCalls(transport);
         QueryHistory history = addService(QueryHistory.open(directory.resolve("query-history")));
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs,
@@ -218,6 +220,7 @@ final class Node {
                 tableFiles,
                 history,
                 snapshots.getOpenSnapshots(),
+                new ErasureService(catalogs, objectStore, storage, host, peerCalls),
                 Clock.SYSTEM,
                 security != null)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
@@ -225,7 +228,7 @@ final class Node {
         addService(new CommitRecorder(
                         objectStore, transport.getLocalNodeId(), () -> host.callNode(SourceNode::listPartialCommits))
                 .startPolling());
-        PeerCalls peerCalls = new PeerCalls(transport);
+
         SourceRecovery recovery =
                 RecoveryService.start(catalogs, peerCalls, host, new StoredSnapshots(objectStore, storage));
 

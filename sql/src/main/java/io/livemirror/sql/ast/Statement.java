@@ -9,6 +9,7 @@ public sealed interface Statement
         permits Statement.Select,
                 Statement.Explain,
                 Statement.CopyTo,
+                Statement.VacuumFull,
                 DefinitionStatement,
                 SessionStatement,
                 WriteStatement {
@@ -36,4 +37,7 @@ public sealed interface Statement
      *     column list is comma-separated
      */
     record CopyTo(Select select, Map<String, String> options) implements Statement {}
+
+    /** VACUUM FULL of some mirrored tables, or of all if it names none. */
+    record VacuumFull(List<QualifiedName> tables) implements Statement {}
 }

@@ -143,6 +143,11 @@ public final class SqlParser {
             return parseExplain();
         } else if (tokens.accept("copy")) {
             return parseCopy();
+        } else if (tokens.accept("vacuum", "full") || tokens.accept("vacuum", "(", "full", ")")) {
+            tokens.accept("verbose");
+            tokens.accept("analyze");
+            return new Statement.VacuumFull(
+                    tokens.isAtStatementEnd() ? List.of() : tokens.readList(tokens::readQualifiedName));
         } else if (tokens.peekToken().isAnyOf(UNSUPPORTED_COMMANDS)) {
             throw tokens.createUnsupported(tokens.peekToken().text().toUpperCase(Locale.ROOT));
         }

@@ -11,6 +11,8 @@ import io.livemirror.storage.IndexResources;
 import io.livemirror.storage.IndexedColumns;
 import io.livemirror.storage.LeasedRange;
 import io.livemirror.storage.Prefetch;
+import io.livemirror.storage.PurgeProgress;
+import io.livemirror.storage.PurgeRequest;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StoreListener;
@@ -22,6 +24,7 @@ import io.livemirror.storage.maintenance.IndexLoader;
 import io.livemirror.storage.maintenance.JobRunner;
 import io.livemirror.storage.maintenance.MaintenanceContext;
 import io.livemirror.storage.maintenance.MaintenanceScheduler;
+import io.livemirror.storage.maintenance.Purges;
 import io.livemirror.storage.maintenance.SecondaryIndexes;
 import io.livemirror.storage.maintenance.UploaderRole;
 import io.livemirror.storage.memory.MemoryBudget.Pressure;
@@ -69,6 +72,7 @@ final class LocalSourceStore implements SourceStore {
     private final JobRunner jobs;
     private final MaintenanceScheduler scheduler;
     private final CheckpointCoordinator checkpoints;
+    private final Purges purges;
     private final DiskActivity diskActivity;
     private final BatchPrefetcher prefetcher;
     private final MetadataReservation reservation;
@@ -99,6 +103,7 @@ final class LocalSourceStore implements SourceStore {
         MaintenanceContext maintenance = new MaintenanceContext(context, jobs, role, rewritePermits);
         scheduler = new MaintenanceScheduler(maintenance, tables);
         checkpoints = new CheckpointCoordinator(maintenance, tables, scheduler, deferredChanges, listener);
+        purges = new Purges(maintenance, tables, new PurgeCheckpoints(checkpoints), scheduler);
         damage = new DamageMonitor(context, tables, checkpoints);
         secondaryIndexes = new SecondaryIndexes(context);
     }
@@ -238,6 +243,7 @@ final class LocalSourceStore implements SourceStore {
         damage.checkDamage();
         checkDeferral();
         context.budget().balancePools();
+        purges.advancePurges();
         role.announceUploads(listener);
         checkpoints.startJobs();
         return scheduler.doStep(checkpoints.isCheckpointWaiting());
@@ -252,6 +258,11 @@ final class LocalSourceStore implements SourceStore {
             throw new UncheckedIOException(
                     new IOException(damage.findError() + "; a restore defers the changes of its table"));
         }
+    }
+
+    @Override
+    public PurgeProgress requestPurge(PurgeRequest request) {
+        return purges.renewRequest(request);
     }
 
     @Override

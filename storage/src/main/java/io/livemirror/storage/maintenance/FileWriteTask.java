@@ -1,5 +1,7 @@
 package io.livemirror.storage.maintenance;
 
+import io.livemirror.core.encoding.SymbolTable;
+import io.livemirror.core.file.DataFileWriter;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.objectstore.ObjectStore.Caching;
@@ -16,6 +18,7 @@ import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ public final class FileWriteTask extends RowGroupReplacement {
     private final TableSchema schema;
     private final UploaderRole role;
     private final @Nullable UploadTerm term;
+    private final Map<Integer, SymbolTable> symbolsByColumnId;
     private final boolean isRewrite;
     private final boolean keepsStoredSchema;
     private @Nullable RangeObject packedFile;
@@ -39,6 +43,7 @@ public final class FileWriteTask extends RowGroupReplacement {
         this.role = role;
         this.term = term;
         schema = table.getSchema();
+        symbolsByColumnId = role.isPurging() ? DataFileWriter.NEW_SYMBOLS : table.getSymbolsByColumnId();
         keepsStoredSchema = table.mustKeepSchema(sources.getFirst());
         isRewrite = sources.stream().noneMatch(RowGroup::isInMemory);
     }
@@ -86,7 +91,7 @@ public final class FileWriteTask extends RowGroupReplacement {
             FileData.writeFile(
                     output,
                     chooseSchema(selections),
-                    table.getSymbolsByColumnId(),
+                    symbolsByColumnId,
                     context.hasFeatureLevel3().get(),
                     selections);
         } finally {

@@ -90,7 +90,7 @@ public final class IndexPlanner {
         for (int index = runs.size() - 1; index >= 0; index--) {
             IndexRun run = runs.get(index);
             boolean isOutgrown = index < runs.size() - 1 && MERGE_RATIO * run.getEntryCount() <= newerEntryCount;
-            if (isOutgrown || !role.isRunReferenceable(run)) {
+            if (isOutgrown || role.mustMerge(run)) {
                 start = index;
             }
             newerEntryCount += run.getEntryCount();

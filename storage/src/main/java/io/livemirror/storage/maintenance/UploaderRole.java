@@ -10,6 +10,7 @@ import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.snapshot.SnapshotRegistry;
 import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UploaderRole {
     private final List<Announcement.Upload> unannouncedUploads = new ArrayList<>();
+    private final Set<IndexRun> obsoleteRuns = new HashSet<>();
+    private boolean isPurging;
     private boolean isCheckpointRequested;
     private @Nullable UploadTerm term;
     private @Nullable ObjectName firstRetainedName;
@@ -98,6 +101,26 @@ public final class UploaderRole {
     /** Returns, in order, the row groups of {@code table} that the next checkpoint must upload. */
     public List<RowGroup> listUnreferenceableGroups(TableStore table) {
         return table.listUnreferenceableGroups(generation, group -> isReferenceable(group.getObject()));
+    }
+
+    void setPurging(boolean purges) {
+        isPurging = purges;
+        if (!purges) {
+            obsoleteRuns.clear();
+        }
+    }
+
+    boolean isPurging() {
+        return isPurging;
+    }
+
+    /** Makes a purge's {@code run} merge with the newer ones, and returns false if that was requested before. */
+    boolean requestMerge(IndexRun run) {
+        return obsoleteRuns.add(run);
+    }
+
+    boolean mustMerge(IndexRun run) {
+        return !isRunReferenceable(run) || obsoleteRuns.contains(run);
     }
 
     long getNextObjectNumber() {

@@ -20,6 +20,11 @@ public final class UploadTerm {
         return nextNumber.get();
     }
 
+    /** Returns a number that no object gets. */
+    public long skipNumber() {
+        return nextNumber.getAndIncrement();
+    }
+
     ObjectName allocateName(ObjectName.Kind kind) {
         return new ObjectName(term, nextNumber.getAndIncrement(), kind);
     }

@@ -77,6 +77,7 @@ final class CheckpointSchedule {
                         || Math.min(ageMicros, nowMicros - horizonChangeMicros) >= STOPPED_HORIZON_INTERVAL_MICROS
                         || hasLongHistory(nowMicros)
                         || isBackupWaitingForDefinitions()
+                        || group.delaysErasure()
                         || group.computeRetention() > EARLY_CHECKPOINT_RETENTION);
     }
 

@@ -105,7 +105,9 @@ public final class CommittedLog {
         long heartbeatCount = limitIndex - log.getSnapshot().index();
         if (checkpoints.isEmpty()
                 && heartbeatCount > 0
-                && (heartbeatCount >= MAX_HEARTBEAT_COUNT || retention >= HEARTBEAT_TRUNCATION_RETENTION)) {
+                && (heartbeatCount >= MAX_HEARTBEAT_COUNT
+                        || retention >= HEARTBEAT_TRUNCATION_RETENTION
+                        || group.delaysErasure())) {
             compact(limitIndex, findCheckpointName());
         }
     }

@@ -1,0 +1,141 @@
+package io.livemirror.cluster.erasure;
+
+import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.cluster.source.host.MemberReport;
+import io.livemirror.cluster.source.host.SourceHost;
+import io.livemirror.cluster.source.host.SourceNode;
+import io.livemirror.log.wal.WriteAheadLog;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.storage.ObjectInventory;
+import io.livemirror.storage.PurgeProgress;
+import io.livemirror.storage.PurgeRequest;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.storage.StorageEngine;
+import io.livemirror.storage.object.ObjectName;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** This node's part of one {@link Erasure}. One thread at a time uses it, and may block. */
+final class NodeErasure {
+    private final CatalogService catalogs;
+    private final ObjectStore objectStore;
+    private final StorageEngine storage;
+    private final SourceHost host;
+    /** The purges whose obsolete objects have all been deleted. */
+    private final Set<Map.Entry<Integer, Predicate<ObjectName>>> completedSelections = new HashSet<>();
+    /** By source id, the last entry that can have an erased row. */
+    private final Map<Integer, Long> lastIndexes = new HashMap<>();
+
+    private long erasureNumber;
+    private boolean areLogsTruncated;
+    private boolean isCacheErased;
+
+    NodeErasure(CatalogService catalogs, ObjectStore objectStore, StorageEngine storage, SourceHost host) {
+        this.catalogs = catalogs;
+        this.objectStore = objectStore;
+        this.storage = storage;
+        this.host = host;
+    }
+
+    Erasure.Response advanceErasure(Erasure.Request request) throws IOException {
+        if (request.phase() == Erasure.Phase.OBJECTS) {
+            return purgeStores(request);
+        }
+        Optional<String> obstacle =
+                host.callNode(node -> Optional.ofNullable(eraseLog(node, request.timestampMicros())));
+        if (obstacle.isEmpty() && !isCacheErased) {
+            objectStore.discardDeletedCopies("sources/");
+            isCacheErased = true;
+        }
+        return Erasure.Response.ofObstacle(obstacle.orElse(null));
+    }
+
+    private Erasure.Response purgeStores(Erasure.Request request) throws IOException {
+        String obstacle = null;
+        Map<Integer, String> cleanNames = new HashMap<>();
+        Map<Integer, Predicate<ObjectName>> selections = new HashMap<>();
+        for (Map.Entry<Integer, SourceStore> entry : host.getStores().entrySet()) {
+            int sourceId = entry.getKey();
+            SourceStore store = entry.getValue();
+            PurgeProgress progress = store.requestPurge(new PurgeRequest(
+                    request.id(),
+                    request.tableIds(),
+                    isStaged(sourceId)
+                            ? Math.min(request.timestampMicros(), store.getWatermark())
+                            : request.timestampMicros(),
+                    ObjectName.parseName(request.cleanNames().getOrDefault(sourceId, ""))));
+            obstacle = progress.obstacle() == null ? obstacle : describeSource(sourceId, progress.obstacle());
+            if (progress.firstCleanName() != null) {
+                cleanNames.put(sourceId, progress.firstCleanName().toString());
+            }
+            if (progress.isObsolete() != null) {
+                selections.put(sourceId, progress.isObsolete());
+            }
+        }
+        storage.getDroppedSources().listSourceIds().forEach(sourceId -> selections.put(sourceId, _ -> true));
+        boolean hasHeldObjects = false;
+        for (Map.Entry<Integer, Predicate<ObjectName>> selection : selections.entrySet()) {
+            ObjectInventory inventory = storage.getInventory(selection.getKey());
+            if (obstacle != null || completedSelections.contains(selection)) {
+                continue;
+            }
+            if (inventory.listObjects().stream().noneMatch(selection.getValue())) {
+                completedSelections.add(Map.Entry.copyOf(selection));
+            } else if (inventory.listUnheldObjects().names().stream().anyMatch(selection.getValue())) {
+                obstacle = describeSource(
+                        selection.getKey(),
+                        "its replaced files have not been deleted; see system.pins for their readers");
+            } else {
+                hasHeldObjects |= inventory.listObjects().stream().anyMatch(selection.getValue());
+            }
+        }
+        return new Erasure.Response(
+                obstacle, cleanNames, obstacle == null ? selections.keySet() : Set.of(), hasHeldObjects);
+    }
+
+    /** Runs on the log thread, and returns the obstacle. */
+    private @Nullable String eraseLog(SourceNode node, long timestampMicros) {
+        WriteAheadLog wal = node.getLog().getWal();
+        List<MemberReport> members = node.describeLogs();
+        if (erasureNumber == 0) {
+            for (MemberReport member : members) {
+                if (member.watermarkMicros() < timestampMicros && !member.finished() && !isStaged(member.sourceId())) {
+                    return describeSource(member.sourceId(), "its log has not caught up");
+                }
+            }
+            members.forEach(member -> lastIndexes.put(member.sourceId(), member.lastIndex()));
+            erasureNumber = wal.startErasure();
+        }
+        if (wal.continueErasure(erasureNumber)) {
+            if (areLogsTruncated) {
+                return null;
+            }
+            // A group can have copied its entries to a newer file instead of truncating them.
+            areLogsTruncated = members.stream()
+                    .allMatch(member -> node.getLog()
+                            .hasTruncated(
+                                    member.sourceId(),
+                                    Math.min(member.lastIndex(), lastIndexes.getOrDefault(member.sourceId(), 0L))));
+            erasureNumber = wal.startErasure();
+        }
+        return "its log waits for a checkpoint of each source";
+    }
+
+    private boolean isStaged(int sourceId) {
+        SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
+        return source != null && source.staged();
+    }
+
+    private String describeSource(int sourceId, String obstacle) {
+        SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
+        return (source == null ? "a dropped source" : "source \"" + source.name() + '"') + ": " + obstacle;
+    }
+}
