@@ -55,13 +55,14 @@ final class SnapshotCapture {
 
     /** Takes the steps that are possible now. */
     void advanceCapture() throws IOException {
-        WatermarkView view = host.getWatermarks().getCurrentView();
-        Catalog catalog = catalogs.getCatalog();
-        Set<Integer> activeIds =
-                listActiveSources(catalog).stream().map(SourceDefinition::id).collect(Collectors.toSet());
         if (Clock.SYSTEM.getWallMicros() < snapshot.timestampMicros()) {
             return;
         }
+        // This subscribes to the other nodes' watermarks, which an idle node does not receive.
+        WatermarkView view = host.getWatermarks().getView();
+        Catalog catalog = catalogs.getCatalog();
+        Set<Integer> activeIds =
+                listActiveSources(catalog).stream().map(SourceDefinition::id).collect(Collectors.toSet());
         Set<Integer> ids = sourceIds != null ? sourceIds : objects.proposeSources(snapshot.id(), activeIds);
         sourceIds = ids;
         if (!hasDefinitions && ids.equals(activeIds)) {
