@@ -53,6 +53,7 @@ final class NodeErasure {
                 host.callNode(node -> Optional.ofNullable(eraseLog(node, request.timestampMicros())));
         if (obstacle.isEmpty() && !isCacheErased) {
             objectStore.discardDeletedCopies("sources/");
+
             isCacheErased = true;
         }
         return Erasure.Response.ofObstacle(obstacle.orElse(null));

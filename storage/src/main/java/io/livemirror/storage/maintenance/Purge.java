@@ -107,6 +107,7 @@ final class Purge {
             case EARLIER_JOBS -> {
                 if (term == null ? firstCleanName != null && !scheduler.blocksCheckpoint() : !hasEarlierJobs) {
                     enterStage(Stage.FILES, term);
+                    context.jobs().runInBackground(source.objects().getRowCopyFiles()::deleteEarlierCopies);
                     firstCleanName = term == null ? firstCleanName : getSkippedName();
                     tables.getTables().forEach(table -> endRowIds.put(table, table.getNextRowId()));
                 }
@@ -216,9 +217,13 @@ final class Purge {
         ObjectName committedName = checkpoints.findCommittedName();
         if (committedName != null && committedName.compareTo(firstBaseName) > 0) {
             Set<ObjectName> retainedNames = Set.copyOf(checkpoints.listCommittedObjects());
-            // A listing has the keys at which the segments of an index run end.
+            // A listing has the keys at which the segments of an index run end, and aggregates have group keys.
             isObsolete = name -> !retainedNames.contains(name)
-                    && name.compareTo(name.kind() == ObjectName.Kind.LISTING ? firstBaseName : cleanName) < 0;
+                    && name.compareTo(
+                                    name.kind() == ObjectName.Kind.LISTING || name.kind() == ObjectName.Kind.AGGREGATES
+                                            ? firstBaseName
+                                            : cleanName)
+                            < 0;
             stage = Stage.READERS;
         }
     }

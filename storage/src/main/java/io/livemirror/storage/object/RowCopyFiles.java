@@ -84,7 +84,7 @@ public final class RowCopyFiles {
         }
     }
 
-    private void deleteEarlierCopies() {
+    public void deleteEarlierCopies() {
         earlierCopiesByKey.keySet().forEach(key -> adoptFile(key, (file, _) -> releaseFile(file)));
     }
 
