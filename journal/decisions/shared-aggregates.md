@@ -41,3 +41,6 @@ These runs had one source of 90 million rows, 73,000 changes a second and an evi
 | A late refresh never undoes corrections | All answered after 45 s, then p99 31 ms. A checkpoint's slow save had moved each partial back to its cut. |
 
 In the last run, a restart took 13 s until lag was under 50 ms, and 22 s until every dashboard had answered. One thread read the deleted rows of those seconds. With 6 or more slots, several now do; that was not measured by itself.
+
+With `--workload large --payload-length 0 --rows 60000000`, lag recovered 23 s after a restart and the dashboards 5 s later. That run read 0.67 pages per change, including the restart and the analysts' scans.
+With three nodes and 31 million parcels, every dashboard answered within 2 s of the leader's kill, because the follower had adopted the stored aggregates.

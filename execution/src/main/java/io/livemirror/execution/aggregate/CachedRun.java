@@ -88,8 +88,12 @@ record CachedRun(
         long snapshot = sources.getFirst().pin().getTimestamp();
         query.getActivity().recordStart(snapshot);
         try {
-            if (cache.isLargeInput(aggregate, sources)) {
-                query.refreshContinuously(getSourceNamesById(), LARGE_INPUT_REFRESH_NANOS, scheduler);
+            // Thousands of queries that each prune most of the table must not each get a refresh.
+            boolean staysCurrent = query.getLastRun().getIntervalNanos() > 0
+                    && query.getActivity().isScanSlow();
+            if ((staysCurrent || !query.getActivity().hasSucceeded()) && cache.isLargeInput(aggregate, sources)) {
+                query.refreshContinuously(
+                        getSourceNamesById(), staysCurrent ? LARGE_INPUT_REFRESH_NANOS : 0, scheduler);
             }
             MorselSource result = Aggregations.tryRunCached(aggregate.node(), aggregate, query, sources, context);
             isSuccess = true;

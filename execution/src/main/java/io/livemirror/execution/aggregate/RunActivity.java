@@ -4,14 +4,19 @@ import io.livemirror.core.time.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Whether a cached query is running, and how its last run has ended. Thread-safe. */
 final class RunActivity {
+    private static final long MIN_SLOW_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final Clock clock;
     private final List<Long> runningSnapshots = new ArrayList<>(1);
     private boolean wasInterrupted;
     private boolean hasSucceeded;
     private long successNanos;
+    private long busySinceNanos;
+    private boolean hasRunSlowly;
     private boolean hasCompletedScan;
 
     RunActivity(Clock clock) {
@@ -19,11 +24,15 @@ final class RunActivity {
     }
 
     synchronized void recordStart(Long snapshot) {
+        if (runningSnapshots.isEmpty()) {
+            busySinceNanos = clock.getMonotonicNanos();
+        }
         runningSnapshots.add(snapshot);
     }
 
     synchronized void recordEnd(Long snapshot, boolean isSuccess) {
         runningSnapshots.remove(snapshot);
+        hasRunSlowly |= clock.getMonotonicNanos() - busySinceNanos >= MIN_SLOW_RUN_NANOS;
         wasInterrupted = !isSuccess;
         if (isSuccess) {
             hasSucceeded = true;
@@ -38,6 +47,11 @@ final class RunActivity {
 
     synchronized boolean hasCompletedScan() {
         return hasCompletedScan;
+    }
+
+    /** Returns whether a run has taken long, or has never had to scan. */
+    synchronized boolean isScanSlow() {
+        return hasRunSlowly || hasCompletedScan;
     }
 
     synchronized boolean isRunning() {
