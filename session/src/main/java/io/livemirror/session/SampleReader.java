@@ -14,7 +14,6 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.expression.EvaluationContext;
-import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.TableSample;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,21 +47,36 @@ record SampleReader(QueryGateway gateway, long maxBytes) {
     private static final int TIMEOUT_SECONDS = 30;
 
     Optional<RowSample> tryReadSample(Catalog catalog, TableSchema table, List<Integer> columnIds, long tableRowCount) {
+        try {
+            // The whole of a small table can be too wide.
+            return (tableRowCount <= MAX_COMPLETE_ROW_COUNT
+                            ? readRows(catalog, table, columnIds, tableRowCount, null)
+                            : Optional.<RowSample>empty())
+                    .or(() -> readRows(catalog, table, columnIds, tableRowCount, createSample(tableRowCount)));
+        } catch (RuntimeException exception) {
+            LOGGER.debug("cannot sample table {}", table.formatName(), exception);
+            return Optional.empty();
+        }
+    }
+
+    private static TableSample createSample(long tableRowCount) {
         int rowInterval = Math.clamp(
                 tableRowCount / SAMPLED_ROW_COUNT,
                 1,
                 tableRowCount <= MAX_FINELY_SAMPLED_ROW_COUNT ? FINE_ROW_INTERVAL : COARSE_ROW_INTERVAL);
-        TableSample sample = tableRowCount <= MAX_COMPLETE_ROW_COUNT
-                ? null
-                : new TableSample(
-                        true,
-                        Literal.ofLong(
-                                DataType.REAL,
-                                Double.doubleToLongBits(
-                                        100.0 * SAMPLED_ROW_COUNT * rowInterval / (double) tableRowCount)),
-                        Literal.ofLong(DataType.BIGINT, 0),
-                        0,
-                        rowInterval);
+        return TableSample.ofRanges(
+                (double) SAMPLED_ROW_COUNT * rowInterval / (double) tableRowCount,
+                TableSample.DEFAULT_RANGE_SHIFT,
+                rowInterval);
+    }
+
+    /** Returns nothing if the rows are too many or too large. */
+    private Optional<RowSample> readRows(
+            Catalog catalog,
+            TableSchema table,
+            List<Integer> columnIds,
+            long tableRowCount,
+            @Nullable TableSample sample) {
         PlanNode plan = new PlanNode.Broadcast(new PlanNode.Gather(
                 new PlanNode.TableScan(table, columnIds, columnIds.size(), null, sample), null, false));
         try (QueryResult result = gateway.startQuery(new QueryRequest(
@@ -87,9 +102,6 @@ record SampleReader(QueryGateway gateway, long maxBytes) {
             } finally {
                 timeout.cancel(false);
             }
-        } catch (RuntimeException exception) {
-            LOGGER.debug("cannot sample table {}", table.formatName(), exception);
-            return Optional.empty();
         }
     }
 

@@ -178,6 +178,11 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         return node.pins().getLeases().listPins();
     }
 
+    /** Returns how many queries and fragments this node has started. */
+    public long countTasks() {
+        return node.scheduler().countTasks();
+    }
+
     @Override
     public MemoryPool getMemoryPool() {
         return node.memory();

@@ -3,6 +3,7 @@ package io.livemirror.distribution.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.fixture.Waits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -42,6 +43,7 @@ class OptimizerTest {
             loadRows(databases);
             compareQueries(databases);
             checkFallbacks(databases);
+            checkEstimates(databases);
             changeRows(databases);
             Sql.execute(databases.livemirror, "SET exchange_min_rows = 0");
             compareQueries(databases);
@@ -72,6 +74,27 @@ class OptimizerTest {
         }
         databases.checkComparisons();
         Sql.execute(databases.livemirror, "RESET query_memory_limit");
+    }
+
+    /** A role that reads the tables only through a view sees no estimates, and gets the same plan whether a value occurs or not. */
+    private static void checkEstimates(DifferentialDatabases databases) throws SQLException {
+        Sql.execute(
+                databases.livemirror, "CREATE VIEW dated AS SELECT year, note FROM sale JOIN day ON day.id = day_id");
+        Sql.execute(databases.livemirror, "CREATE ROLE analyst; GRANT SELECT ON dated TO analyst");
+        String query = "EXPLAIN SELECT * FROM dated WHERE year = 2020 AND note LIKE 'note%'";
+        // The first plan may have been made before the samples arrived.
+        Waits.waitUntil(() -> assertThat(Sql.queryRows(databases.livemirror, query).stream()
+                        .filter(line -> line.contains("Estimated"))
+                        .findFirst()
+                        .orElseThrow())
+                .matches(".*: (59|60)[0-9]{3}"));
+        Sql.execute(databases.livemirror, "SET ROLE analyst");
+        assertThat(Sql.queryRows(databases.livemirror, query).toString())
+                .doesNotContain("Estimated")
+                .isEqualTo(Sql.queryRows(databases.livemirror, query.replace("note%", "none%"))
+                        .toString()
+                        .replace("none%", "note%"));
+        Sql.execute(databases.livemirror, "RESET ROLE");
     }
 
     private static void compareQueries(DifferentialDatabases databases) throws IOException, SQLException {

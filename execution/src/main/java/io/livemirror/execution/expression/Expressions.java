@@ -162,6 +162,8 @@ public final class Expressions {
         TypeKind kind = source.kind();
         if (kind == TypeKind.ARRAY && target.kind() == TypeKind.ARRAY) {
             return isWidening(source.getElementType(), target.getElementType());
+        } else if ((kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ) && target.kind() == TypeKind.DATE) {
+            return true;
         } else if ((kind == TypeKind.BIGINT && target.kind() == TypeKind.OID)
                 || (target.kind() == TypeKind.NUMERIC && !fitsNumeric(source, target))) {
             return false;

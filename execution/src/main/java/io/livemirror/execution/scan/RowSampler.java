@@ -16,8 +16,7 @@ import org.agrona.collections.IntArrayList;
  * Chooses the rows of a TABLESAMPLE by hashing their ids. A sample is therefore the same on every replica, and flushes and rewrites do
  * not change it. SYSTEM hashes ranges of ids, so it reads few blocks.
  */
-record RowSampler(boolean isByBlock, double fraction, long seed, int rowInterval) {
-    private static final int RANGE_SHIFT = 8;
+record RowSampler(boolean isByBlock, double fraction, long seed, int rangeShift, int rowInterval) {
 
     /** The expressions of {@code sample} have been folded. */
     static RowSampler create(TableSample sample, PinnedSource source) {
@@ -42,6 +41,7 @@ record RowSampler(boolean isByBlock, double fraction, long seed, int rowInterval
                 KeyHashes.hashLong(KeyHashes.hashLong(seed.longValue() + 1)
                         + ((long) sample.salt() << Integer.SIZE)
                         + source.id()),
+                sample.rangeShift(),
                 sample.rowInterval());
     }
 
@@ -66,11 +66,11 @@ record RowSampler(boolean isByBlock, double fraction, long seed, int rowInterval
 
     private int[] listRanges(RowGroupView view) {
         IntArrayList bounds = new IntArrayList();
-        long lastRange = view.getRowIds(new int[] {view.getRowCount() - 1})[0] >> RANGE_SHIFT;
-        for (long range = view.getRowIds(new int[1])[0] >> RANGE_SHIFT; range <= lastRange; range++) {
+        long lastRange = view.getRowIds(new int[] {view.getRowCount() - 1})[0] >> rangeShift;
+        for (long range = view.getRowIds(new int[1])[0] >> rangeShift; range <= lastRange; range++) {
             if (isChosen(range)) {
-                int start = view.countRowsBefore(range << RANGE_SHIFT);
-                int end = view.countRowsBefore((range + 1) << RANGE_SHIFT);
+                int start = view.countRowsBefore(range << rangeShift);
+                int end = view.countRowsBefore((range + 1) << rangeShift);
                 if (!bounds.isEmpty() && bounds.getInt(bounds.size() - 1) == start) {
                     bounds.setInt(bounds.size() - 1, end);
                 } else if (start < end) {

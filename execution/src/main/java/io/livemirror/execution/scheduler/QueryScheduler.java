@@ -7,6 +7,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Shares a node's cores among queries. Query code is ordinary blocking code on a {@link QueryThread}, which runs only
@@ -46,6 +47,7 @@ public final class QueryScheduler implements AutoCloseable {
     final SlotPool background;
 
     private final int slotCount;
+    private final LongAdder taskCount = new LongAdder();
     private final IdleCores idleCores = new IdleCores();
     private final ReplayHeadroom headroom = new ReplayHeadroom();
     private long previousReplayCpuNanos;
@@ -81,7 +83,12 @@ public final class QueryScheduler implements AutoCloseable {
 
     /** Returns the scheduling state of a new query or fragment. */
     public QueryTask createTask(boolean hasFreshnessLimit) {
+        taskCount.increment();
         return new QueryTask(this, hasFreshnessLimit);
+    }
+
+    public long countTasks() {
+        return taskCount.sum();
     }
 
     public int getSlotCount() {

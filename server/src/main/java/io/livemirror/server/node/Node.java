@@ -57,6 +57,7 @@ import io.livemirror.server.http.HttpRoutes;
 import io.livemirror.server.ingest.IngestServer;
 import io.livemirror.server.security.Authenticator;
 import io.livemirror.server.security.SecurityDirectory;
+import io.livemirror.session.OperatorWarmup;
 import io.livemirror.session.SqlService;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.engine.LocalStorageEngine;
@@ -247,6 +248,7 @@ final class Node {
         if (waitUntilReady(host)) {
             warmup.finish();
         }
+        addService(OperatorWarmup.start(sql, queries::countTasks));
         addService(new PgwireServer(
                 sql,
                 new PgwireOptions(

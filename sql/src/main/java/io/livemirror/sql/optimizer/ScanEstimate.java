@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,22 @@ final class ScanEstimate {
 
     /** Returns the fraction of the pairs with {@code other} whose keys are equal, or NaN unless this table's sample has all its rows. */
     double estimateMatchingFraction(Expression key, ScanEstimate other, Expression otherKey) {
+        if (sample != null
+                && other.sample != null
+                && conjuncts.isEmpty()
+                && key instanceof ColumnReference column
+                && otherKey instanceof ColumnReference otherColumn
+                && (other.conjuncts.isEmpty()
+                        || (!other.isRepresentative() && other.estimateRemainingFraction(otherKey) == 1))) {
+            return sample.memoizeEstimate(
+                    List.of(scan.columns().indexOf(column), other.scan.columns().indexOf(otherColumn)),
+                    other.sample,
+                    () -> computeMatchingFraction(key, other, otherKey));
+        }
+        return computeMatchingFraction(key, other, otherKey);
+    }
+
+    private double computeMatchingFraction(Expression key, ScanEstimate other, Expression otherKey) {
         LongVector codes = sample != null
                         && sample.isComplete()
                         && rows.length > 0
@@ -211,7 +228,10 @@ final class ScanEstimate {
             // A key that repeats in every source has fewer values than the table has rows.
             return estimate.withUniqueKey(primaryKey, estimate.getDistinctCount(tableRowCount));
         }
-        double sampledCount = extrapolateDistinctCount(List.of(value), listAllRows(), tableRowCount);
+        DoubleSupplier counter = () -> extrapolateDistinctCount(List.of(value), listAllRows(), tableRowCount);
+        double sampledCount = sample == null
+                ? 0
+                : index < 0 ? counter.getAsDouble() : sample.memoizeEstimate(List.of(index), sample, counter);
         estimate = sampledCount > 0 ? estimate.withDistinctCount(sampledCount) : estimate;
         if (isKeyColumn && !primaryKey.getLast().equals(value)) {
             estimate = estimate.withDistinctCount(

@@ -21,12 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates expressions on a {@link RowSample} while one statement is planned. A column's index in them is its id plus 1. */
 public final class SampleEvaluator {
     /** Bounds the planning time of costly expressions. */
     private static final long MAX_EVALUATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final int MAX_MEMOIZED_COUNT = 64;
 
     private final RowSample sample;
     private final EvaluationContext context;
@@ -44,6 +47,19 @@ public final class SampleEvaluator {
 
     public boolean isComplete() {
         return sample.isComplete();
+    }
+
+    /** Returns an estimate about unfiltered columns of this sample and {@code other}, which later statements reuse. A collision only costs time. */
+    public double memoizeEstimate(List<Integer> columnIds, SampleEvaluator other, DoubleSupplier estimator) {
+        List<Object> key = List.of(columnIds, System.identityHashCode(other.sample));
+        Double estimate = sample.estimates().get(key);
+        if (estimate == null) {
+            estimate = estimator.getAsDouble();
+            if (sample.estimates().size() < MAX_MEMOIZED_COUNT && estimate > 0) {
+                sample.estimates().put(key, estimate);
+            }
+        }
+        return estimate;
     }
 
     /** Returns each row's value if that is a long, and otherwise its hash. Returns null if the value is unknown or fails on a row. */

@@ -120,7 +120,11 @@ public final class HashJoin implements AutoCloseable {
             JoinTable builtTable, RowProducer left, List<ColumnFilter> filters, Supplier<BatchSink> sinkFactory) {
         if (builtTable.rows.rowCount() > 0 || !definition.dropsUnmatchedLeft() || definition.isExchanged) {
             TableProbe probe = new TableProbe(definition, builtTable, context);
-            left.produceRows(filters, () -> probe.createSink(sinkFactory.get()));
+            left.produceRows(
+                    filters,
+                    () -> UniqueKeyProbeSink.supportsJoin(definition, builtTable)
+                            ? new UniqueKeyProbeSink(definition, builtTable, sinkFactory.get())
+                            : probe.createSink(sinkFactory.get()));
             probe.outputRightRows(sinkFactory);
         }
     }

@@ -1,5 +1,6 @@
 package io.livemirror.execution.operator.join;
 
+import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.operator.KeySet;
 import io.livemirror.execution.operator.OperatorContext;
@@ -20,6 +21,10 @@ final class JoinIndex {
     static final int BYTES_PER_ROW = 28;
 
     private static final int SLOTS_PER_ROW = 3;
+
+    /** A direct index of this many slots stays in the L1 cache, however few are used. */
+    private static final int MAX_SPARSE_SLOT_COUNT = 4096;
+
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
 
     private final long[] codes;
@@ -40,7 +45,8 @@ final class JoinIndex {
         keySet = KeySet.build(codes, excluded, rowCount, context);
         probedSet = keySet.withNewSample();
         long[] words = keySet.getWords();
-        isDirect = keySet.isExact() && (long) Long.SIZE * words.length <= (long) SLOTS_PER_ROW * rowCount + Long.SIZE;
+        isDirect = keySet.isExact()
+                && (long) Long.SIZE * words.length <= (long) SLOTS_PER_ROW * rowCount + MAX_SPARSE_SLOT_COUNT;
         wordRanks = new int[keySet.isExact() && !isDirect ? words.length : 0];
         int distinctCount = 0;
         for (int wordIndex = 0; keySet.isExact() && wordIndex < words.length; wordIndex++) {
@@ -50,7 +56,9 @@ final class JoinIndex {
             distinctCount += Long.bitCount(words[wordIndex]);
         }
         slots = new int
-                [isDirect ? Long.SIZE * words.length : keySet.isExact() ? distinctCount : SLOTS_PER_ROW * rowCount + 1];
+                [isDirect
+                        ? Long.SIZE * words.length
+                        : keySet.isExact() ? Math.max(1, distinctCount) : SLOTS_PER_ROW * rowCount + 1];
         boolean hasNoChains = distinctCount == rowCount || (needsOneRow && keySet.isExact());
         nextRows = new int[hasNoChains ? 0 : rowCount];
         boolean isShared = RowRanges.isSplit(rowCount) && !hasNoChains;
@@ -101,6 +109,46 @@ final class JoinIndex {
             chainCount += buildRow == NO_ROW || (excluded != null && excluded[probeRow]) ? 0 : 1;
         }
         return chainCount;
+    }
+
+    /** With an exact key set, writes each probe row's first build row or {@link #NO_ROW}, and returns whether all have one. */
+    boolean findUniqueRows(long[] probeCodes, boolean @Nullable [] nulls, int count, int[] buildRows) {
+        long minimum = keySet.getMinimum();
+        // The bitmap ends with a zero bit, whose slot is empty.
+        long outsideOffset = (long) Long.SIZE * keySet.getWords().length - 1;
+        if (isDirect) {
+            findDirectRows(probeCodes, minimum, outsideOffset, count, buildRows);
+        } else {
+            findSparseRows(probeCodes, minimum, outsideOffset, count, buildRows);
+        }
+        for (int row = 0; nulls != null && row < count; row++) {
+            buildRows[row] |= NullFlags.countPresent(nulls, row) - 1;
+        }
+        int signs = 0;
+        for (int row = 0; row < count; row++) {
+            signs |= buildRows[row];
+        }
+        return signs >= 0;
+    }
+
+    private void findDirectRows(long[] probeCodes, long minimum, long outsideOffset, int count, int[] buildRows) {
+        for (int row = 0; row < count; row++) {
+            long offset = probeCodes[row] - minimum;
+            buildRows[row] =
+                    slots[(int) (Long.compareUnsigned(offset, outsideOffset) < 0 ? offset : outsideOffset)] - 1;
+        }
+    }
+
+    private void findSparseRows(long[] probeCodes, long minimum, long outsideOffset, int count, int[] buildRows) {
+        long[] words = keySet.getWords();
+        for (int row = 0; row < count; row++) {
+            long offset = probeCodes[row] - minimum;
+            offset = Long.compareUnsigned(offset, outsideOffset) < 0 ? offset : outsideOffset;
+            long word = words[(int) (offset >>> 6)];
+            int memberMask = -((int) (word >>> offset) & 1);
+            int rank = wordRanks[(int) (offset >>> 6)] + Long.bitCount(word & ((1L << offset) - 1));
+            buildRows[row] = (slots[rank & memberMask] & memberMask) - 1;
+        }
     }
 
     /** Skips a Bloom filter that most rows pass, as they do once a scan has applied it. */

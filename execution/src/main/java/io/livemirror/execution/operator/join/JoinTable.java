@@ -8,6 +8,7 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.KeyList;
@@ -19,7 +20,6 @@ import io.livemirror.execution.operator.ValueFilter;
 import io.livemirror.execution.plan.JoinKey;
 import io.livemirror.storage.ColumnCondition;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ final class JoinTable {
     final @Nullable JoinIndex unknownRowIndex;
 
     private final JoinDefinition definition;
-    private final @Nullable BytesVector[] dictionaries;
+    private final ColumnVector[] outputColumns;
 
     JoinTable(JoinDefinition definition, Batch rows, OperatorContext context) {
         this.definition = definition;
@@ -73,13 +73,15 @@ final class JoinTable {
             definiteIndex = null;
             unknownRowIndex = null;
         }
-        dictionaries = new BytesVector[rows.columns().length];
+        outputColumns = rows.columns().clone();
 
-        for (int column = 0; column < dictionaries.length && rowCount <= MAX_DICTIONARY_ROWS; column++) {
+        for (int column = 0;
+                column < outputColumns.length && rowCount > 0 && rowCount <= MAX_DICTIONARY_ROWS;
+                column++) {
             if (rows.columns()[column] instanceof BytesVector bytes
                     && definition.rightTypes.get(column).kind() != TypeKind.NUMERIC
                     && bytes.nulls() == null) {
-                dictionaries[column] = bytes;
+                outputColumns[column] = new DictionaryVector(Vectors.createRange(0, rowCount), null, bytes, rowCount);
             }
         }
     }
@@ -93,10 +95,11 @@ final class JoinTable {
 
     ColumnVector selectColumn(int column, int[] buildRows, int count) {
 
-        BytesVector dictionary = dictionaries[column];
-        return dictionary == null
-                ? rows.columns()[column].select(buildRows, count)
-                : new DictionaryVector(Arrays.copyOf(buildRows, count), null, dictionary, rows.rowCount());
+        return outputColumns[column].select(buildRows, count);
+    }
+
+    ColumnVector getOutputColumn(int column) {
+        return outputColumns[column];
     }
 
     /** Returns filters on the left input's columns that accept every row with a match. */
