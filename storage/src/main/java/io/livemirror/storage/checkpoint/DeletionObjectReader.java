@@ -4,6 +4,7 @@ import io.livemirror.storage.history.InsertionTimeline;
 import io.livemirror.storage.maintenance.HistorySpillTask;
 import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.SourceTables;
 import io.livemirror.storage.table.TableStore;
@@ -26,6 +27,8 @@ final class DeletionObjectReader {
     private final long horizon;
     /** The (timestamp, row id) entries of a section. Its groups each have their own order, so they are sorted together. */
     private final PairArray pendingDeletions = new PairArray(64);
+
+    private final long[] rowIds = new long[1024];
 
     private @Nullable VarintReader payload;
     private long unspilledEntryCount;
@@ -67,14 +70,39 @@ final class DeletionObjectReader {
 
     private void readGroup(@Nullable TableStore table, long firstRowId) throws IOException {
         long rowId = firstRowId;
-        for (long remainingCount = readVarint(); remainingCount > 0; remainingCount--) {
-            rowId += readVarint();
-            applyDeletion(table, rowId, horizon);
+        for (long remainingCount = readVarint(); remainingCount > 0; remainingCount -= rowIds.length) {
+            int count = (int) Math.min(remainingCount, rowIds.length);
+            for (int index = 0; index < count; index++) {
+                rowId += readVarint();
+                rowIds[index] = rowId;
+            }
+            if (table != null) {
+                clearRows(table, count);
+            }
         }
         long timestamp = 0;
         for (long remainingCount = readVarint(); remainingCount > 0; remainingCount--) {
             timestamp += readVarint();
             pendingDeletions.addPair(timestamp, firstRowId + readVarint());
+        }
+    }
+
+    /** Deletes the first {@code count} of {@code rowIds}, which ascend, from every snapshot. */
+    private void clearRows(TableStore table, int count) {
+        RowGroupList groups = table.getVersion().groups();
+        for (int index = 0; index < count; ) {
+            RowGroup group = groups.findGroup(rowIds[index]);
+            if (group == null) {
+                index++;
+                continue;
+            }
+            long endRowId = group.getEndRowId();
+            do {
+                int rowIndex = group.getRowIds().findRowIndex(rowIds[index++]);
+                if (rowIndex >= 0 && group.isLive(rowIndex)) {
+                    table.getTracker().clearRow(group, rowIndex);
+                }
+            } while (index < count && rowIds[index] < endRowId);
         }
     }
 

@@ -342,7 +342,7 @@ final class ChangeReplayer {
                 }
                 if (rowId >= sliceFirstRowId
                         && (probes.isExact(probeIndex)
-                                || probes.matchesSliceRow(probeIndex, (int) (rowId - sliceFirstRowId)))) {
+                                || probes.matchesProbe(probeIndex, (int) (rowId - sliceFirstRowId)))) {
                     locator.setLocation(probeIndex, group, group.getRowIds().findRowIndex(rowId), rowId);
                     return group;
                 }

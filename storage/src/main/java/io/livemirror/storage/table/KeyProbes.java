@@ -123,8 +123,8 @@ public final class KeyProbes implements InlineKey.Source {
         return KeyCoder.hasEqualKeys(storedKeys, index, getKeys(probeIndex), getKeyIndex(probeIndex));
     }
 
-    boolean matchesSliceRow(int probeIndex, int rowOffset) {
-        return KeyCoder.hasEqualKeys(getKeys(probeIndex), getKeyIndex(probeIndex), rowKeys, rowStart + rowOffset);
+    boolean matchesProbe(int probeIndex, int otherIndex) {
+        return KeyCoder.hasEqualKeys(getKeys(probeIndex), getKeyIndex(probeIndex), getKeys(otherIndex), getKeyIndex(otherIndex));
     }
 
     private ColumnVector[] getKeys(int probeIndex) {

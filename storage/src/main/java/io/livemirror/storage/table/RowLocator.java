@@ -115,7 +115,7 @@ final class RowLocator {
             }
         }
         runProber.startSearch(codes, probes);
-        runProber.addCodes(version.runs(), firstRowId, probeIndexes, batchedCount, probes::expectsRow);
+        runProber.addCodes(version.runs(), firstRowId, probeIndexes, batchedCount, probeIndex -> probes.expectsRow(probeIndex) && probes.isExact(probeIndex));
         while (runProber.searchNextRuns()) {
             resolveMatches(table, probes);
         }
@@ -184,7 +184,7 @@ final class RowLocator {
         int settledCount = 0;
         for (int index = 0; index < missedCount; index++) {
             int probeIndex = missedProbeIndexes[index];
-            int position = probes.getPosition(probeIndex);
+            int position = findPrefetchedPosition(prefetched, probes, probeIndex);
             long rowId = prefetched.getRowId(position);
             if (prefetched.isSettled(position)) {
                 candidates.addPairUnless(2L * probeIndex + 1, rowId, rowId >> 63);
@@ -200,6 +200,23 @@ final class RowLocator {
             searchRuns(table, probes, prefetched.getCoveredEndRowId(), settledProbeIndexes, settledCount);
         }
         return remainingCount;
+    }
+
+    /** Prefetch looks up only the first change of a key, whose row the hash table lacks if it is in the same slice. */
+    private static int findPrefetchedPosition(PrefetchedRows prefetched, KeyProbes probes, int probeIndex) {
+        int position = probes.getPosition(probeIndex);
+        if (prefetched.isSettled(position)) {
+            return position;
+        }
+        long[] codes = probes.getCodes();
+        for (int otherIndex = 0; otherIndex < probes.getProbeCount(); otherIndex++) {
+            if (codes[otherIndex] == codes[probeIndex]
+                    && prefetched.isSettled(probes.getPosition(otherIndex))
+                    && probes.matchesProbe(probeIndex, otherIndex)) {
+                return probes.getPosition(otherIndex);
+            }
+        }
+        return position;
     }
 
     /** Searches the runs for the keys whose matches in the hash table all belonged to other keys, or can have duplicates. */
