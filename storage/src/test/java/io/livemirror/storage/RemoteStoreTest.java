@@ -22,6 +22,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RemoteStoreTest extends ReplicaPairTest {
     private static final int ROW_COUNT = 3 * ReplicaPair.BUFFER_ROW_COUNT;
 
+    /** The deletion objects, which are applied in parallel, clear neighboring bits of the same words. */
+    @Test
+    void restoresInterleavedDeletionsOfManyCheckpoints() {
+        loadTable();
+        for (int remainder = 0; remainder < 12; remainder++) {
+            pair.deleteKeys(IntStream.iterate(remainder, key -> key < ROW_COUNT, key -> key + 61));
+            pair.advanceHorizons();
+            pair.commitCheckpoint();
+            pair.follower.restartStore();
+            pair.follower.replayAll();
+            pair.assertSnapshot(pair.getWatermark());
+            assertThat(pair.follower.getStatistics(TABLE_ID).deadRowCount())
+                    .isEqualTo(pair.uploader.getStatistics(TABLE_ID).deadRowCount());
+        }
+    }
+
     @Test
     void followerKeepsAnAdoptedFileThatNoCheckpointReferences() {
         String key = adoptUncommittedRewrite();

@@ -33,10 +33,14 @@ import org.slf4j.LoggerFactory;
 
 /** Loads a checkpoint into an empty store. It reads the keys only of the rows that no index run covers. */
 final class CheckpointRestorer {
+    /** A source that has had more rows is restored by many threads. */
+    private static final long LARGE_ROW_COUNT = 1 << 24;
+
     private final SourceContext context;
     private final SourceTables tables;
     private final CheckpointState state;
     private final Manifest manifest;
+    private final boolean isLarge;
     /** Whether the source's previous store has found a damaged index run. Otherwise each page is verified when it is read. */
     private final boolean verifiesRuns;
 
@@ -45,6 +49,10 @@ final class CheckpointRestorer {
         this.context = context;
         this.tables = tables;
         manifest = state.getManifest();
+        isLarge = state.getTables().stream()
+                        .mapToLong(table -> table.entry.nextRowId())
+                        .sum()
+                > LARGE_ROW_COUNT;
         verifiesRuns = context.objects().hasDamagedRun();
     }
 
@@ -69,10 +77,8 @@ final class CheckpointRestorer {
                 openTable(table.createCompleteEntry(), withIndex);
             }
         }
-        DeletionObjectReader reader = new DeletionObjectReader(context, tables, isRestored, manifest.horizon());
-        for (ObjectName name : manifest.deletionObjects()) {
-            readObject(name, reader::applyObject);
-        }
+        new DeletionObjectReader(context, tables, isRestored, manifest.horizon())
+                .applyObjects(manifest.deletionObjects(), isLarge);
         if (!withIndex) {
             context.snapshots().retainCorruptions();
             manifest.listDeferredTableIds()
@@ -112,7 +118,8 @@ final class CheckpointRestorer {
         IntPredicate isReadable = id -> tablesById.containsKey(id) && !isRepairable(id);
         try {
             DeletionObjectReader reader = new DeletionObjectReader(context, tables, isReadable, manifest.horizon());
-            readWhileReadable(deferral.deletionObjects(), tablesById.keySet(), reader::applyObject);
+            readWhileReadable(
+                    deferral.deletionObjects(), tablesById.keySet(), name -> reader.applyObjects(List.of(name), false));
             for (TableStore table : tablesById.values()) {
                 table.runUnlessCorrupt(() -> IndexLoader.indexUncoveredRows(context, table));
             }
@@ -120,8 +127,10 @@ final class CheckpointRestorer {
             readWhileReadable(
                     deferral.changeObjects(),
                     tablesById.keySet(),
-                    input -> new ChangeObjectReader(input)
-                            .readRecords(id -> isReadable.test(id) ? tables.findSchema(id) : null, replay));
+                    name -> readObject(
+                            name,
+                            input -> new ChangeObjectReader(input)
+                                    .readRecords(id -> isReadable.test(id) ? tables.findSchema(id) : null, replay)));
         } catch (UnreadableFileException e) {
             tablesById.values().stream()
                     .filter(table -> isReadable.test(table.getId()))
@@ -131,11 +140,11 @@ final class CheckpointRestorer {
         }
     }
 
-    private void readWhileReadable(List<ObjectName> names, Set<Integer> tableIds, PayloadConsumer consumer)
+    private void readWhileReadable(List<ObjectName> names, Set<Integer> tableIds, ObjectConsumer consumer)
             throws IOException {
         for (int index = 0; index < names.size() && !tableIds.stream().allMatch(this::isRepairable); index++) {
             Manifest.openRequired(context.objects(), state.getName(), names.get(index), name -> {
-                readObject(name, consumer);
+                consumer.acceptObject(name);
                 return name;
             });
         }
@@ -199,7 +208,7 @@ final class CheckpointRestorer {
         List<RowGroup> groups = new ArrayList<>();
         MetadataBudget metadata = context.budget().getMetadataBudget();
         try {
-            context.objects().openObjects(stored.files(), this::openRowGroup, group -> {
+            context.objects().openObjects(stored.files(), isLarge, this::openRowGroup, group -> {
                 groups.add(group);
                 metadata.addBytes(group.estimateMetadataBytes());
             });
@@ -210,14 +219,15 @@ final class CheckpointRestorer {
             table.replaceGroups(List.of(), groups);
         }
         if (withIndex) {
-            context.objects().openObjects(stored.runs(), this::openRun, run -> run.ifPresent(table::addRun));
+            context.objects().openObjects(stored.runs(), isLarge, this::openRun, run -> run.ifPresent(table::addRun));
         }
     }
 
     /** A corrupt run is left out, and then rebuilt from the keys in the data files. */
     private Optional<IndexRun> openRun(RangeObject object) throws IOException {
         try {
-            IndexRun run = openRequired(object, _ -> IndexRun.openObject(context.objects(), object, verifiesRuns));
+            IndexRun run = openRequired(
+                    object, _ -> IndexRun.openObject(context.objects(), object, Caching.BACKGROUND, verifiesRuns));
             context.objects().getDamageByName().remove(object.name());
             return Optional.of(run);
         } catch (UnreadableFileException e) {
@@ -234,6 +244,10 @@ final class CheckpointRestorer {
 
     private <T> T openRequired(RangeObject object, SourceObjects.Opener<ObjectName, T> opener) throws IOException {
         return Manifest.openRequired(context.objects(), state.getName(), object.name(), opener);
+    }
+
+    private interface ObjectConsumer {
+        void acceptObject(ObjectName name) throws IOException;
     }
 
     private interface PayloadConsumer {

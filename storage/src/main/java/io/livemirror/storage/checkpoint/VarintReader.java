@@ -11,6 +11,14 @@ final class VarintReader {
         this.payload = payload;
     }
 
+    long getPosition() {
+        return position;
+    }
+
+    void setPosition(long newPosition) {
+        position = newPosition;
+    }
+
     long readVarint() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {

@@ -89,10 +89,10 @@ public final class IndexRun implements AutoCloseable {
         }
     }
 
-    /** Unless it {@code verifiesContent}, a page is downloaded in the background and verified when it is read. */
-    public static IndexRun openObject(SourceObjects objects, RangeObject object, boolean verifiesContent)
+    /** Unless it {@code verifiesContent}, a page is verified only when it is read. */
+    public static IndexRun openObject(
+            SourceObjects objects, RangeObject object, ObjectStore.Caching caching, boolean verifiesContent)
             throws IOException {
-        ObjectStore.Caching caching = verifiesContent ? ObjectStore.Caching.IMMEDIATE : ObjectStore.Caching.BACKGROUND;
         return objects.openObject(object.name(), caching, (file, pool) -> {
             IndexRun run = new IndexRun(file, pool, object);
             if (verifiesContent && !run.files.getFirst().isLegacy()) {

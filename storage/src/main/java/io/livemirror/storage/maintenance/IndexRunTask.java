@@ -1,6 +1,7 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.core.memory.HeapShare;
+import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.index.IndexRun;
 import io.livemirror.storage.index.IndexRunWriter;
 import io.livemirror.storage.index.KeyCoder;
@@ -137,7 +138,8 @@ public final class IndexRunTask implements Task {
     }
 
     static IndexRunTask createAdoption(SourceContext context, TableStore table, RangeObject object) {
-        return new IndexRunTask(table, () -> IndexRun.openObject(context.objects(), object, true), null);
+        return new IndexRunTask(
+                table, () -> IndexRun.openObject(context.objects(), object, ObjectStore.Caching.IMMEDIATE, true), null);
     }
 
     private static IndexRunTask createWrite(
@@ -174,6 +176,7 @@ public final class IndexRunTask implements Task {
                 return IndexRun.openObject(
                         context.objects(),
                         new RangeObject(name, firstRowId, endRowId, timestamp, null, segment),
+                        ObjectStore.Caching.IMMEDIATE,
                         false);
             }
         };

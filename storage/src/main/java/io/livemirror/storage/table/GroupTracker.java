@@ -104,6 +104,14 @@ public final class GroupTracker {
         countDeletion(group);
     }
 
+    /** Counts rows of an installed row group that other threads have cleared during a restore. Thread-safe until that ends. */
+    public synchronized void countClearedRows(RowGroup group, int rowCount) {
+        uploadedDeadRowCount += group.getObject() == null ? 0 : rowCount;
+        if (!group.isWatched()) {
+            watchGroup(group, 0);
+        }
+    }
+
     private void countDeletion(RowGroup group) {
         uploadedDeadRowCount += group.getObject() == null ? 0 : 1;
         if (!group.isWatched()) {

@@ -124,7 +124,8 @@ public final class KeyProbes implements InlineKey.Source {
     }
 
     boolean matchesProbe(int probeIndex, int otherIndex) {
-        return KeyCoder.hasEqualKeys(getKeys(probeIndex), getKeyIndex(probeIndex), getKeys(otherIndex), getKeyIndex(otherIndex));
+        return KeyCoder.hasEqualKeys(
+                getKeys(probeIndex), getKeyIndex(probeIndex), getKeys(otherIndex), getKeyIndex(otherIndex));
     }
 
     private ColumnVector[] getKeys(int probeIndex) {

@@ -115,7 +115,12 @@ final class RowLocator {
             }
         }
         runProber.startSearch(codes, probes);
-        runProber.addCodes(version.runs(), firstRowId, probeIndexes, batchedCount, probeIndex -> probes.expectsRow(probeIndex) && probes.isExact(probeIndex));
+        runProber.addCodes(
+                version.runs(),
+                firstRowId,
+                probeIndexes,
+                batchedCount,
+                probeIndex -> probes.expectsRow(probeIndex) && probes.isExact(probeIndex));
         while (runProber.searchNextRuns()) {
             resolveMatches(table, probes);
         }

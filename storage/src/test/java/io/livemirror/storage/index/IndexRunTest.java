@@ -2,6 +2,7 @@ package io.livemirror.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.Checksums;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.ObjectEnvelope;
@@ -11,6 +12,8 @@ import io.livemirror.storage.memory.PairArray;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.SpillDirectory;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class IndexRunTest {
@@ -103,6 +107,20 @@ class IndexRunTest {
                             .sorted()
                             .boxed()
                             .toList());
+        }
+    }
+
+    /** The checksums are those of the files that release 0.4.0 writes for the same entries, which the other tests therefore read. */
+    @ParameterizedTest
+    @CsvSource({"ASCENDING, 765794064", "RANDOM, -944473846", "EXTREME, 177543008", "COLLIDING, -1728426089"})
+    void writesTheFilesOfTheLastReleaseBelowFeatureLevel3(Codes codes, int checksum, @TempDir Path directory)
+            throws IOException {
+        try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
+                IndexRun run = writeRun(spills, codes, ObjectEnvelope.BASE_VERSION, 0);
+                Arena arena = Arena.ofConfined()) {
+            MemorySegment payload = arena.allocate(run.getPayload(0).getByteSize());
+            run.getPayload(0).readPages(0, payload);
+            assertThat(Checksums.computeChecksum(payload)).isEqualTo(checksum);
         }
     }
 
