@@ -3,7 +3,6 @@ package io.livemirror.core.io;
 import io.livemirror.core.libc.AsynchronousReads;
 import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,21 +13,44 @@ import org.jspecify.annotations.Nullable;
 
 /** An aligned buffer, with the means to fill it by concurrent reads. Threads borrow one for each round of reads. */
 final class DirectReader implements AutoCloseable {
-    static final int BUFFER_BYTES = IoScheduler.DISK_REQUEST_BYTES + 2 * NativeMemory.IO_PAGE_BYTES;
+    /** Its rounds fit the bounds of the {@link IoScheduler}'s queues. */
+    private static final Pool QUEUED_READERS = new Pool(64, 16, new ConcurrentLinkedDeque<>());
 
-    /** One in this many reads goes through the page cache, so that it acquires the ranges that are read repeatedly. */
-    private static final int PAGE_CACHE_ADMISSION_INTERVAL = 16;
+    /** Replay waits for its rounds, so they fill the device's queue, and have few of the slower buffered reads. */
+    private static final Pool REPLAY_READERS =
+            new Pool(AsynchronousReads.MAX_READ_COUNT, 64, new ConcurrentLinkedDeque<>());
 
-    private static final Deque<DirectReader> IDLE_READERS = new ConcurrentLinkedDeque<>();
-
-    private final MemorySegment buffer = Arena.global().allocate(BUFFER_BYTES, NativeMemory.IO_PAGE_BYTES);
+    private final Pool pool;
+    private final MemorySegment buffer;
     private final @Nullable AsynchronousReads context = AsynchronousReads.tryCreate();
 
-    private DirectReader() {}
+    /**
+     * Readers for rounds of up to {@code maxReadCount} pages.
+     *
+     * @param admissionInterval one in this many reads goes through the page cache, so that it acquires the ranges that are read repeatedly
+     */
+    record Pool(int maxReadCount, int admissionInterval, Deque<DirectReader> idleReaders) {
+        long getBufferBytes() {
+            return (maxReadCount + 2L) * NativeMemory.IO_PAGE_BYTES;
+        }
 
-    static DirectReader borrowReader() {
-        DirectReader reader = IDLE_READERS.pollFirst();
-        return reader != null ? reader : new DirectReader();
+        DirectReader borrowReader() {
+            DirectReader reader = idleReaders.pollFirst();
+            return reader != null ? reader : new DirectReader(this);
+        }
+    }
+
+    private DirectReader(Pool pool) {
+        this.pool = pool;
+        // The memory is not initialized, so only the part that reads use becomes resident.
+        long address = NativeMemory.allocateBytes(pool.getBufferBytes() + NativeMemory.IO_PAGE_BYTES);
+        buffer = NativeMemory.getSegment(
+                (address + NativeMemory.IO_PAGE_BYTES) & -NativeMemory.IO_PAGE_BYTES, pool.getBufferBytes());
+    }
+
+    /** Returns the pool for the calling thread's class. */
+    static Pool choosePool() {
+        return IoClass.getCurrent() == IoClass.REPLAY ? REPLAY_READERS : QUEUED_READERS;
     }
 
     /** Returns the content of each range, which is valid until {@link #close}, or null where the read has failed. */
@@ -59,10 +81,9 @@ final class DirectReader implements AutoCloseable {
         try {
             for (int index = 0; index < pages.length; index++) {
                 LocalRange range = ranges.get(index);
-                int descriptor =
-                        context == null || ThreadLocalRandom.current().nextInt(PAGE_CACHE_ADMISSION_INTERVAL) == 0
-                                ? -1
-                                : range.file().tryAcquireDirectDescriptor();
+                int descriptor = context == null || ThreadLocalRandom.current().nextInt(pool.admissionInterval) == 0
+                        ? -1
+                        : range.file().tryAcquireDirectDescriptor();
                 if (context != null && descriptor >= 0) {
                     acquiredFiles.add(range.file());
                     context.addRead(
@@ -95,6 +116,6 @@ final class DirectReader implements AutoCloseable {
 
     @Override
     public void close() {
-        IDLE_READERS.addFirst(this);
+        pool.idleReaders.addFirst(this);
     }
 }

@@ -1,6 +1,5 @@
 package io.livemirror.core.io;
 
-import io.livemirror.core.libc.AsynchronousReads;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,11 +44,12 @@ public final class ReadBatch {
     }
 
     private int findRoundEnd(int start) {
+        DirectReader.Pool pool = DirectReader.choosePool();
         long byteCount = ranges.get(start).getAlignedByteCount();
         int end = start + 1;
-        for (; end < Math.min(ranges.size(), start + AsynchronousReads.MAX_READ_COUNT); end++) {
+        for (; end < Math.min(ranges.size(), start + pool.maxReadCount()); end++) {
             byteCount += ranges.get(end).getAlignedByteCount();
-            if (byteCount > DirectReader.BUFFER_BYTES) {
+            if (byteCount > pool.getBufferBytes()) {
                 break;
             }
         }
@@ -65,7 +65,7 @@ public final class ReadBatch {
         try {
             // A thread that waits for its turn holds no buffer.
             (isLookup ? IoScheduler.DISK_LOOKUPS : IoScheduler.DISK_READS).runRequest(byteCount, () -> {
-                reader = DirectReader.borrowReader();
+                reader = DirectReader.choosePool().borrowReader();
                 contents = reader.readRanges(round);
             });
             for (int index = 0; index < contents.length; index++) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * runtimes allow it by default. It lasts as long as the process. For one thread at a time.
  */
 public final class AsynchronousReads {
-    public static final int MAX_READ_COUNT = 64;
+    public static final int MAX_READ_COUNT = 256;
 
     // The layouts of struct iocb and struct io_event. An operation code of 0 is a read.
     private static final long CONTROL_BLOCK_BYTES = 64;
