@@ -39,6 +39,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Hash join and runtime filters](decisions/hash-join.md)
 - [Identity, recovery and backup](decisions/identity-and-backup.md)
 - [Recurring work that follows the changes](decisions/incremental-metadata.md)
+- [One read per cold key: inline keys and paged runs](decisions/inline-keys.md)
 - [The independent check](decisions/independent-check.md)
 - [Ingest, export, start-up and the test suite](decisions/interfaces.md)
 - [The bound on lag](decisions/lag-bound.md)
