@@ -149,7 +149,7 @@ public final class CheckpointCoordinator {
                     source.objects().getRowCopyFiles(),
                     source.sourceId(),
                     table.getId(),
-                    table.getVersion().groups(),
+                    table.getVersion().groups().listGroups(),
                     table.getVersion().changes().getRowCopyDemand()::recordAdoptedCopy);
         }
         adoptAggregates(manifest);

@@ -9,7 +9,6 @@ import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.object.RowCopyFiles;
-import io.livemirror.storage.snapshot.RowGroupList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -47,8 +46,8 @@ public final class RowCopy implements AutoCloseable {
 
     /** Gives restored row groups the copies of an earlier process, and passes the columns of each to {@code listener}. */
     public static void adoptEarlierCopies(
-            RowCopyFiles files, int sourceId, int tableId, RowGroupList groups, Consumer<List<Integer>> listener) {
-        for (RowGroup group : groups.listGroups()) {
+            RowCopyFiles files, int sourceId, int tableId, List<RowGroup> groups, Consumer<List<Integer>> listener) {
+        for (RowGroup group : groups) {
             if (group.getData() instanceof FileData data) {
                 files.adoptFile(formatKey(sourceId, tableId, group), (file, columnIds) -> {
                     data.replaceRowCopy(
