@@ -25,3 +25,15 @@ A fragment carries the negated id of the snapshot where it has a lease's, so the
 `SUBSCRIBE` repeats its query on the session's thread and compares the results. Incremental operators would cover few queries, and the aggregate cache already makes those cost what has changed.
 Three things in the session assumed that statements end: `now()` was the transaction's, a reply of 100,000 rows lowered the thread's priority for good, and replaced table files were kept until the commit.
 `FETCH n` waits for all n rows, because drivers take fewer for the end of the result.
+
+## Development figures
+
+Three `2g` nodes on four shared cores, with `generate --sources 6 --rows 10000000 --rate 20000`; one run each.
+
+| Operation | Time |
+| --- | --- |
+| `CREATE SNAPSHOT` | 9.0 s, waiting for the checkpoints |
+| Summing its 5 million parcels: first, second and third query; the newest state | 379, 81 and 34 ms; 79 ms |
+| From an instant until one subscriber at 20 ms has a snapshot after it: median; p99 | 26 ms; 45 ms |
+| `VACUUM FULL parcel` | 27 s |
+| Reading 32,000 entries of the query history; its writer's CPU time per entry | 140 ms; 1.5 µs |

@@ -32,7 +32,8 @@ Four cores and a shared disk, one run each.
 | `UPDATE` of one of those rows | 105 ms |
 | pandas `to_sql`, 20,000 one-row inserts: through the query scheduler; evaluated on the session's thread; PostgreSQL | 4.1 s; 1.3 s; 0.4 s |
 
-Once background writes shared one budget, the first two took 56.9 s and 11.3 s. Other processes used the disk, so the cause is unproven.
+Once background writes shared one budget, the first two took 56.9 s and 11.3 s. Later runs of the first took 39.5 s and 32.2 s.
+Thread dumps showed the writers mostly idle, and the gateway hashing and spilling `RowFingerprints`, which a join's failover needs. Copying those 106 million rows to another writable table took 5.5 s.
 Creating, renaming or dropping a table is DDL, after which each connector reconciles its tables while its stream waits. That delay is unmeasured.
 
 ## Mistakes
