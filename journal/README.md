@@ -74,6 +74,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One install step, and checkpoints that any replica can continue](decisions/rewrite-and-checkpoint.md)
 - [The roofline of the main job](decisions/roofline.md)
 - [Scan and aggregation kernels](decisions/scan-kernels.md)
+- [Secondary indexes and row reads](decisions/secondary-indexes.md)
+- [The fixed cost of a short query](decisions/short-queries.md)
 - [Following schema changes on several shards](decisions/schema-changes.md)
 - [The sender orders the log](decisions/sender-ordered-log.md)
 - [The demo and short commands on few cores](decisions/small-machines.md)

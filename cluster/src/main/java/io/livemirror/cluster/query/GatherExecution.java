@@ -86,7 +86,7 @@ final class GatherExecution {
     private final MemoryReservation requestMemory;
     private @Nullable FragmentRequest encodedRequest;
 
-    /** What a {@link GatherExecution} takes from its query. It {@code isCheap} if its last runs took under a millisecond. */
+    /** What a {@link GatherExecution} takes from its query. It {@code isCheap} if its last runs took under 2 ms. */
     record Query(
             QueryNode node,
             RemoteFragments remoteFragments,

@@ -27,7 +27,7 @@ class SelectiveReadTest {
     private static final String DEFINITIONS = """
         CREATE TABLE parcel (id bigint PRIMARY KEY, code text, token uuid, customer_id integer, hub smallint, country char(3),
             price numeric(9,2), total numeric, weight float8, day date);
-        CREATE TABLE event (id bigint, part integer, parcel_id bigint, code varchar(20), at timestamptz, PRIMARY KEY (id, part))""";
+        CREATE TABLE event (id bigint, part integer, parcel_id bigint, code varchar(20), at timestamptz, label text, PRIMARY KEY (id, part))""";
     private static final String INDEXES = """
         CREATE INDEX ON parcel (code); CREATE INDEX ON parcel (token); CREATE INDEX ON parcel (customer_id, hub);
         CREATE INDEX ON parcel (country); CREATE INDEX ON parcel (price); CREATE INDEX ON parcel (total); CREATE INDEX ON parcel (weight);
@@ -37,7 +37,8 @@ class SelectiveReadTest {
             to_hex(id %% 2000), id %% 5000 / 4.0, round(id %% 7000, id %% 3), id %% 8000, date '2020-01-01' + id %% 3000
         FROM generate_series(%d, %d) id RETURNING *""";
     private static final String EVENT_INSERTION = """
-        INSERT INTO event SELECT id / 2, id %% 2, nullif(id * 31 %% 70001, 8), 'TRACKING' || id, to_timestamp(1.7e9 + id)
+        INSERT INTO event SELECT id / 2, id %% 2, nullif(id * 31 %% 70001, 8), 'TRACKING' || id, to_timestamp(1.7e9 + id),
+                CASE WHEN id %% 9973 = 0 THEN left('LABEL-é', id %% 8) WHEN id %% 11 > 0 THEN 'LABEL-' || lpad(id::text, 9, '0') END
         FROM generate_series(%d, %d) id RETURNING *""";
 
     /** Each # is replaced by one random number. */
@@ -71,6 +72,11 @@ class SelectiveReadTest {
         SELECT * FROM event WHERE code IN ('TRACKING#', 'TRACKING9#', 'TRACK', 'U')
         SELECT count(*), sum(id) FROM event WHERE code >= 'TRACKING#' AND code < 'TRACKING#5'
         SELECT count(*), sum(id) FROM event WHERE code LIKE 'TRACKING#%'
+            SELECT * FROM event WHERE label IN ('LABEL-' || lpad('#7', 9, '0'), 'LABEL-' || lpad('#01', 9, '0'), 'LAB', 'LABEL-é')
+            SELECT count(*), sum(id) FROM event WHERE label > 'LABEL-0000#' AND 'LABEL-0001#' >= label
+            SELECT count(*), sum(id) FROM event WHERE label < 'LABEL-00000#'
+            SELECT count(*), sum(id) FROM event WHERE label >= 'LABEL-00011#'
+            SELECT count(*), sum(id) FROM event WHERE label LIKE 'LABEL-0000#_%'
         SELECT * FROM parcel p JOIN event e ON e.parcel_id = p.id WHERE p.customer_id = #
         SELECT * FROM parcel p LEFT JOIN event e ON e.parcel_id = p.id AND e.part = 1 WHERE p.customer_id = #
         SELECT * FROM event e JOIN parcel p USING (code) WHERE e.id = #
