@@ -348,6 +348,7 @@ public final class SourceNode implements IngestService, ServingStores {
     void publishStore(int sourceId, @Nullable SourceStore store) {
         if (store == null) {
             stores.remove(sourceId);
+            updateBacklog(sourceId, false);
         } else {
             stores.put(sourceId, store);
         }
