@@ -53,3 +53,8 @@ SELECT sum(big), avg(big), sum(-big - 1), sum(coalesce(big, -9223372036854775808
 SELECT quantity, sum(big), avg(big), stddev(big), sum(big::numeric / 100) FROM sale GROUP BY 1
 SELECT customer_id, stddev(quantity), stddev_pop(price), variance(price), var_pop(item_id), stddev(id), stddev(id * 5000), stddev(discount) FROM sale GROUP BY 1
 SELECT position(brand IN note), strpos('é' || note, left(brand, quantity)), count(*) FROM sale JOIN item ON code = item_id GROUP BY 1, 2
+SELECT name, year, sum(price / 3), avg(discount / 0.7) FROM sale JOIN item ON code = item_id JOIN day ON day.id = day_id GROUP BY 1, 2
+
+-- Unique keys, dense and sparse
+SELECT sale.id, name, category, cost, date FROM sale LEFT JOIN item ON item.id = item_id LEFT JOIN day ON day.id = customer_id AND week % 9 = 0
+SELECT sale.id, note, category FROM sale JOIN item ON item.id * 17 - 300 = customer_id - quantity

@@ -1,9 +1,11 @@
 package io.livemirror.sql.logical;
 
+import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Literals;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import java.util.List;
@@ -35,7 +37,12 @@ public record Guard(Expression condition) {
     }
 
     private static boolean isInfallible(Expression.Call call) {
-        return NUMERIC_OPERATORS.contains(call.name()) && call.type().kind() == TypeKind.NUMERIC;
+        return call.type().kind() == TypeKind.NUMERIC
+                && (NUMERIC_OPERATORS.contains(call.name())
+                        || (call.name().equals("/")
+                                && call.arguments().getLast() instanceof Literal divisor
+                                && Literals.toObject(divisor) instanceof Numeric value
+                                && !value.isZero()));
     }
 
     public Expression protectValue(Expression value) {

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
         description =
                 "Times analytic queries over skewed, text-heavy tables on Livemirror and then on DuckDB, with the same rows and cores, and compares their answers. Scale factor 1 is 1.7 million rows.")
 public final class QueriesCommand extends SuiteCommand {
-    @Option(names = "--holdout", description = "Runs a second suite, for which the engine has not been tuned.")
+    @Option(names = "--holdout", description = "Runs a second suite, which was written after most of the tuning.")
     boolean runsHoldoutSuite;
 
     @Option(
