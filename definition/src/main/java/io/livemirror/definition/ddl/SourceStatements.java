@@ -175,6 +175,10 @@ public final class SourceStatements {
             int sourceId = CatalogObjects.getSource(editor.getCatalog(), name).id();
             publishedTables.forEach(table -> InitialBindings.recordNames(before, editor, sourceId, table));
             OrphanedTables.checkCreatedTables(before, editor, sourceId, notices);
+            if (origin != null && !staged && before.sources().values().stream().anyMatch(other -> !other.staged())) {
+                notices.accept("queries on all sources fail until source \"" + name
+                        + "\" is loaded; to keep serving them, create it WITH (staged = true) instead");
+            }
         });
     }
 
@@ -242,7 +246,7 @@ public final class SourceStatements {
     }
 
     static CatalogChange compileReload(ReloadSourceTable reload, SearchPath searchPath) {
-        return new CatalogChange("ALTER SOURCE", (editor, _) -> {
+        return new CatalogChange("ALTER SOURCE", (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
             int tableId = CatalogObjects.getTable(catalog, searchPath, reload.tableName())
                     .schema()
@@ -256,6 +260,8 @@ public final class SourceStatements {
                 editor.putSource(source.withOrigin(Objects.requireNonNull(
                                 getFollowedSource(catalog, reload.name()).origin())
                         .withReload(tableId)));
+                notices.accept(
+                        "queries that read the table from this source fail with SQLSTATE 55000 until it is loaded");
                 if (wasAwaited) {
                     // Its connector can still find a table of this name.
                     origin.validFromMicros.put(source.id(), TableOrigin.UNSEEN);

@@ -96,6 +96,8 @@ abstract class MirrorTestBase {
 
     static void assertTableFails(Shard source, String tableName, String expectedError) {
         waitUntil(() -> assertThat(queryStatus(source, "error")).contains(expectedError));
+        // A new source can report the error before its first batch is saved.
+        waitUntil(() -> assertThat(queryStatus(source, "watermark IS NOT NULL")).isEqualTo("t"));
         assertThatThrownBy(() -> queryMirror(source, "TABLE " + tableName)).hasMessageContaining("is incomplete");
     }
 

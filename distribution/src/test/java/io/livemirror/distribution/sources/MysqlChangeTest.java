@@ -81,6 +81,7 @@ class MysqlChangeTest extends SourceTestBase {
                 ALTER TABLE item TRUNCATE PARTITION b
                 CREATE TABLE spare LIKE item; ALTER TABLE spare REMOVE PARTITIONING; ALTER TABLE item EXCHANGE PARTITION c WITH TABLE spare
                 SET binlog_format = STATEMENT; UPDATE item SET label = 'statement' WHERE id < 50
+                BEGIN; DELETE FROM item WHERE id = 51; SAVEPOINT s; CREATE TEMPORARY TABLE x (id int); DELETE FROM item WHERE id = 52; ROLLBACK TO s; COMMIT
                 SET binlog_row_image = MINIMAL; UPDATE item SET label = 'minimal' WHERE id = 60
                 CREATE TABLE _item_gho LIKE item; ALTER TABLE _item_gho MODIFY amount int; INSERT INTO _item_gho SELECT id, -amount, label, state FROM item; RENAME TABLE item TO _item_del, _item_gho TO item
                 CREATE TABLE copy (PRIMARY KEY (id)) SELECT * FROM item WHERE id > 70; RENAME TABLE item TO former, copy TO item
@@ -100,6 +101,10 @@ class MysqlChangeTest extends SourceTestBase {
 
         shard.execute("ALTER TABLE item ADD twice int AS (id * 2), ADD token char(8) DEFAULT (concat('t', id))");
         waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, twice, token FROM item"));
+        shard.execute("ALTER TABLE item ADD price decimal(4,1) DEFAULT 1, ADD printed text AS (concat(price)) STORED");
+        waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, printed FROM item"));
+        shard.execute("ALTER TABLE item MODIFY price decimal(6,2)");
+        assertEqualAfterLoad(shard, "SELECT id, printed FROM item");
         shard.execute("SET sql_log_bin = 0; ALTER TABLE item ADD unlogged int DEFAULT 3");
         shard.execute("DELETE FROM item WHERE id = 100");
         waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, unlogged FROM item"));

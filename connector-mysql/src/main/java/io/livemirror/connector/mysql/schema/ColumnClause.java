@@ -58,6 +58,7 @@ final class ColumnClause {
                 isNullable,
                 isAutoIncrement,
                 isAutoIncrement || hasClockDefault || defaultLiteral != null,
+                false,
                 missingValue);
     }
 

@@ -17,13 +17,16 @@ public record MysqlColumn(
         boolean isNullable,
         boolean isAutoIncrement,
         boolean hasDefault,
+        boolean isGenerated,
         @Nullable String missingValue) {
     MysqlColumn withName(String newName) {
-        return new MysqlColumn(number, newName, type, isNullable, isAutoIncrement, hasDefault, missingValue);
+        return new MysqlColumn(
+                number, newName, type, isNullable, isAutoIncrement, hasDefault, isGenerated, missingValue);
     }
 
     MysqlColumn withIdentity(int newNumber, @Nullable String newMissingValue) {
-        return new MysqlColumn(newNumber, name, type, isNullable, isAutoIncrement, hasDefault, newMissingValue);
+        return new MysqlColumn(
+                newNumber, name, type, isNullable, isAutoIncrement, hasDefault, isGenerated, newMissingValue);
     }
 
     PublishedColumn toPublishedColumn() {

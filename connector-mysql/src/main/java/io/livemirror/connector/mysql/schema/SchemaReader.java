@@ -31,7 +31,7 @@ public final class SchemaReader {
         Map<String, List<List<String>>> engines =
                 queryByTable("engine", "tables", "table_schema", "AND table_type = 'BASE TABLE'");
         Map<String, List<List<String>>> columns = queryByTable(
-                "column_name, column_type, is_nullable, extra LIKE '%auto_increment%', column_default IS NOT NULL OR generation_expression <> ''",
+                "column_name, column_type, is_nullable, extra LIKE '%auto_increment%', column_default IS NOT NULL OR generation_expression <> '', generation_expression <> ''",
                 "columns", "table_schema", "ORDER BY ordinal_position");
         Map<String, List<List<String>>> keys = queryByTable(
                 "column_name", "statistics", "table_schema", "AND index_name = 'PRIMARY' ORDER BY seq_in_index");
@@ -63,6 +63,7 @@ public final class SchemaReader {
                             row.get(3).equals("YES"),
                             isAutoIncrement,
                             isAutoIncrement || row.get(5).equals("1"),
+                            row.get(6).equals("1"),
                             null));
                 } catch (SqlTokens.UnknownSyntaxException _) {
                     problem =

@@ -158,7 +158,8 @@ final class TableAlteration {
         columns.set(index, old.withName(tokens.peekToken().text()));
         ColumnClause clause = new ColumnClause(tokens);
         boolean keepsValues = mode.isStrict() && clause.keepsValuesOf(old);
-        changesRows |= !keepsValues;
+        // A generated column can depend on the type or the collation of its inputs.
+        changesRows |= !keepsValues || table.columns().stream().anyMatch(MysqlColumn::isGenerated);
         boolean keepsMissingValue =
                 keepsValues && TypeWidening.isWidening(old.type().toMirroredType(), clause.type.toMirroredType());
         MysqlColumn column = clause.createColumn(old.number(), keepsMissingValue ? old.missingValue() : null);

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.ObjectHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the changes of row events to their mirrored tables. Callers hold the lock. */
@@ -48,6 +49,7 @@ final class RowEventRouter {
     private final SchemaTracker schemas;
     private final ChangeApplier applier;
     private final Long2ObjectHashMap<Target> targets = new Long2ObjectHashMap<>();
+    private final ObjectHashSet<FollowedTable> changedTables = new ObjectHashSet<>();
     private final Map<LoadedPrefix, KeyOrder> keyOrders = new WeakHashMap<>();
 
     RowEventRouter(MysqlContext context, FollowedTables tables, SchemaTracker schemas) {
@@ -65,7 +67,14 @@ final class RowEventRouter {
         }
     }
 
+    /** After a change to a table without transactions, the log keeps the rows that a rollback has undone. */
+    void invalidateChangedTables() {
+        changedTables.forEach(
+                table -> tables.invalidateTable(table, "the binary log has changes that were rolled back"));
+    }
+
     void endTransaction() {
+        changedTables.clear();
         if (targets.size() > MAX_TARGET_COUNT) {
             targets.clear();
         }
@@ -78,6 +87,7 @@ final class RowEventRouter {
         if (target == null || table == null || !table.receivesChanges()) {
             return;
         }
+        changedTables.add(table);
         try {
             if (isTruncated) {
                 throw MysqlConnection.createLargeRowError();

@@ -158,8 +158,7 @@ final class TransactionApplier {
     private void applyStatement(LoggedStatement statement) {
         String sql = statement.sql();
         if (sql.startsWith("ROLLBACK")) {
-            // After a change to a table without transactions, the log keeps the rows that this statement has undone.
-            reloadAllTables();
+            router.invalidateChangedTables();
         } else if (!sql.startsWith("SAVEPOINT ") && !sql.startsWith("XA END ")) {
             DdlInterpreter.Result result = DdlInterpreter.applyStatement(
                     getCurrentSchema(),

@@ -8,6 +8,7 @@ import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.connector.postgres.source.ServerIdentity;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.connector.postgres.source.StandbySlots;
 import io.livemirror.connector.runtime.schema.MappingState;
 import io.livemirror.connector.runtime.session.DatabaseSession;
 import io.livemirror.connector.runtime.session.LogWriter;
@@ -28,6 +29,7 @@ final class PostgresSession implements DatabaseSession {
     private final CountDownLatch streamOpened = new CountDownLatch(1);
     private volatile @Nullable StreamOpener opener;
     private volatile @Nullable ReplicationStream stream;
+    private volatile @Nullable String standbyProblem;
 
     PostgresSession(PostgresContext context, SessionScope scope, boolean isSlotUndecodable) {
         this.context = context;
@@ -57,7 +59,7 @@ final class PostgresSession implements DatabaseSession {
     @Override
     public @Nullable String findProblem() {
         StreamOpener current = opener;
-        return current == null ? null : current.getPublicationProblem();
+        return standbyProblem != null || current == null ? standbyProblem : current.getPublicationProblem();
     }
 
     @Override
@@ -100,6 +102,7 @@ final class PostgresSession implements DatabaseSession {
                 emitter.emitHeartbeats(CONNECTION_POLL_NANOS);
             }
             context.connections().closeLostConnections(connection);
+            standbyProblem = StandbySlots.findProblem(connection);
         }
     }
 
