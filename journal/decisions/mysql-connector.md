@@ -28,9 +28,9 @@ per million changes. The first 10 s, which compile the code, had a p99 of 107 ms
 ## Wrong guesses
 
 - A `bigint unsigned` below 2^63 was passed as a long to a `numeric(20,0)`, which is stored as bytes. The test of extreme values found it.
+- A stream from a stored file position repeats the file's first event with its old offset, which read as a jump of 4 GiB. The random test found it.
 - Backups listed the connectors' states by the one prefix `postgres/`.
 
 ## Not done
 
-A gh-ost cut-over reloads the table, although the stream has carried the new table's rows. A new session waits while the server scans its current
-log file for the GTID set; a stored file offset would avoid that.
+A gh-ost cut-over reloads the table, although the stream has carried the new table's rows.

@@ -61,7 +61,7 @@ public abstract class RuntimeConnector implements SourceConnector {
         SourceDefinition current = services.catalogs().getCatalog().sources().get(sourceId);
         try {
             if (current == null || current.finished()) {
-                createStore(sourceId).deleteStatesBefore(Long.MAX_VALUE);
+                createStore(sourceId).deleteAllObjects();
             }
         } catch (IOException exception) {
             throw new LivemirrorException(

@@ -89,6 +89,8 @@ class MysqlServerTest extends SourceTestBase {
         shard.execute(INCREMENT, INCREMENT);
         assertEqualAfterLoad(shard, "SELECT * FROM item");
 
+        // The first transaction's file position is stored, and must not outlast the restore.
+        waitUntil(() -> assertThat(cluster.getDirectory()).isDirectoryRecursivelyContaining("glob:**/mysql-hints/*"));
         server.restoreCopy();
         waitForError(shard, "it lacks the transactions");
         shard.execute("INSERT INTO item VALUES (2, 0)", INCREMENT, INCREMENT);
@@ -119,16 +121,10 @@ class MysqlServerTest extends SourceTestBase {
     void loadIsExactBesideWritesThatMoveKeys(boolean isInterrupted) throws Exception {
         MysqlShard shard = MysqlShard.create(server);
         shard.execute(
-                "CREATE TABLE item (region varchar(5), day date, id int, amount int, PRIMARY KEY (region, day, id), UNIQUE (id)); SET cte_max_recursion_depth = 100000",
-                "INSERT INTO item WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100000) SELECT elt(i % 4 + 1, 'a', 'B', 'é', 'Z'), DATE '2020-01-01' + INTERVAL i % 7 DAY, i, 0 FROM n; ANALYZE TABLE item");
-        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 30000)");
-        if (isInterrupted) {
-            waitUntil(() -> assertThat(queryStatus(shard, "load_progress")).contains("rows"));
-            // The load's connections are the newest.
-            shard.execute("KILL "
-                    + shard.queryRows("SELECT max(id) FROM information_schema.processlist WHERE user = 'mirror'")
-                            .getFirst());
-        }
+                "CREATE TABLE item (region varchar(5), day date, id int, amount int, PRIMARY KEY (region, day, id), UNIQUE (id)); SET cte_max_recursion_depth = 200000",
+                "INSERT INTO item WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) SELECT elt(i % 4 + 1, 'a', 'B', 'é', 'Z'), DATE '2020-01-01' + INTERVAL i % 7 DAY, i, 0 FROM n; ANALYZE TABLE item");
+        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 50000)");
+
         Random random = new Random(1);
         boolean hasChunks = false;
         try (Connection writer = shard.connect()) {
@@ -136,13 +132,23 @@ class MysqlServerTest extends SourceTestBase {
                     !status.startsWith("active");
                     status = queryStatus(shard, "state, load_progress")) {
                 hasChunks |= status.contains("in chunks");
+                if (isInterrupted && !hasChunks && status.contains(" rows, ")) {
+                    // The load's connections are the newest. A change of leader can restart the load, and then this
+                    // repeats.
+                    shard.execute("KILL "
+                            + shard.queryRows(
+                                            "SELECT max(id) FROM information_schema.processlist WHERE user = 'mirror'")
+                                    .getFirst());
+                    waitUntil(() ->
+                            assertThat(queryStatus(shard, "load_progress")).doesNotContain(" rows, "));
+                }
                 Sql.execute(
                         writer,
                         "UPDATE item SET amount = amount + 1, region = '%s' WHERE id >= %d ORDER BY id LIMIT 20; DELETE FROM item WHERE id = %d"
                                 .formatted(
                                         "AbEz".charAt(random.nextInt(4)),
-                                        random.nextInt(100000),
-                                        random.nextInt(100000)));
+                                        random.nextInt(200000),
+                                        random.nextInt(200000)));
             }
         }
         queryAfterLoad("SELECT count(*) FROM item");

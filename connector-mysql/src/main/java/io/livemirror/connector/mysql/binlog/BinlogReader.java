@@ -11,6 +11,7 @@ import io.livemirror.protocol.change.ChangeBatchBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ public final class BinlogReader implements AutoCloseable {
     private boolean hasChecksums;
     private boolean isTruncated;
     private long position;
+    private String currentFileName = "";
+    private int eventBytes;
 
     /** Takes over {@code connection}. */
     public BinlogReader(MysqlConnection connection) {
@@ -48,11 +51,12 @@ public final class BinlogReader implements AutoCloseable {
         return (Long.parseLong(fileName.substring(fileName.lastIndexOf('.') + 1)) << FILE_OFFSET_BITS) + fileOffset;
     }
 
-    /** Requests all transactions outside {@code gtids}. */
-    public void startAfter(String gtids) throws SQLException {
+    /** Requests all transactions outside {@code gtids}. The server searches them from {@code start}, or from a file's start if that is null. */
+    public void startAfter(String gtids, @Nullable FilePosition start) throws SQLException {
+        FilePosition first = Objects.requireNonNullElse(start, new FilePosition("", FIRST_EVENT_OFFSET));
         connection.execute(SETTINGS);
-        connection.sendCommand(
-                new DumpBinaryLogGtidCommand(createServerId(), "", FIRST_EVENT_OFFSET, new GtidSet(gtids)));
+        connection.sendCommand(new DumpBinaryLogGtidCommand(
+                createServerId(), first.fileName(), first.fileOffset(), new GtidSet(gtids)));
     }
 
     public void startAtFile(String fileName) throws SQLException {
@@ -89,6 +93,10 @@ public final class BinlogReader implements AutoCloseable {
         return position;
     }
 
+    public FilePosition getEventStart() {
+        return new FilePosition(currentFileName, position - encodePosition(currentFileName, 0) - eventBytes);
+    }
+
     public boolean isInPayload() {
         return payload != null;
     }
@@ -116,6 +124,7 @@ public final class BinlogReader implements AutoCloseable {
         isTruncated = connection.isTruncated();
         int type = packet.data[start + TYPE_OFFSET] & 0xFF;
         int end = packet.limit;
+        eventBytes = end - start;
         if (type == EventTypes.FORMAT_DESCRIPTION) {
             hasChecksums = packet.data[end - CHECKSUM_BYTES - 1] == 1;
         } else if (hasChecksums && !isTruncated) {
@@ -132,9 +141,11 @@ public final class BinlogReader implements AutoCloseable {
         body.setRange(packet.data, start + HEADER_BYTES, end);
         if (type == EventTypes.ROTATE) {
             long fileOffset = body.readLittleEndian(Long.BYTES);
-            position = encodePosition(body.readText(body.limit - body.position), fileOffset);
-        } else if (endOffset != 0) {
-            // The header has only the low 32 bits of the offset.
+            currentFileName = body.readText(body.limit - body.position);
+            position = encodePosition(currentFileName, fileOffset);
+        } else if (endOffset != 0 && type != EventTypes.FORMAT_DESCRIPTION) {
+            // The header has only the low 32 bits of the offset. A format description is repeated from the file's
+            // start.
             position += Integer.toUnsignedLong(endOffset - (int) position);
         }
         return type;

@@ -1,6 +1,7 @@
 package io.livemirror.connector.mysql.session;
 
 import io.livemirror.connector.mysql.binlog.BinlogReader;
+import io.livemirror.connector.mysql.binlog.FilePosition;
 import io.livemirror.connector.mysql.binlog.TransactionHeader;
 import io.livemirror.connector.mysql.client.MysqlConnection;
 import io.livemirror.connector.mysql.client.MysqlServer;
@@ -9,6 +10,7 @@ import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Proves that a server continues the history that the mirror has applied. The server's own check of a GTID set does not. */
 final class HistoryChecker {
@@ -30,7 +32,8 @@ final class HistoryChecker {
     }
 
     /** {@code fingerprint} is that of the last transaction of {@code position}, or 0 if it is unknown. */
-    static void requireHistory(MysqlContext context, StreamPosition position, int fingerprint)
+    static void requireHistory(
+            MysqlContext context, StreamPosition position, int fingerprint, @Nullable FilePosition searchStart)
             throws SQLException, IOException {
         requireTransactions(context.control(), position.formatGtids());
         String purged = context.control()
@@ -38,7 +41,7 @@ final class HistoryChecker {
         if (!purged.isEmpty()) {
             throw createHistoryError("the server has purged the transactions " + purged + " from its binary log");
         }
-        int current = readFingerprint(context, position);
+        int current = readFingerprint(context, position, searchStart);
         if (fingerprint != 0 && current != 0 && current != fingerprint) {
             throw createHistoryError(
                     "the server's history has diverged from the mirror's: another transaction has the GTID "
@@ -47,7 +50,8 @@ final class HistoryChecker {
     }
 
     /** Reads the last transaction of {@code position} again. Returns 0 if the binary log no longer has it. */
-    static int readFingerprint(MysqlContext context, StreamPosition position) throws SQLException, IOException {
+    static int readFingerprint(MysqlContext context, StreamPosition position, @Nullable FilePosition searchStart)
+            throws SQLException, IOException {
         String gtid = position.run().formatGtid(position.offset());
         List<String> row = context.control()
                 .queryRows(
@@ -59,7 +63,7 @@ final class HistoryChecker {
         }
         try (BinlogReader reader =
                 context.scope().addResource(new BinlogReader(context.server().connect()))) {
-            reader.startAfter(row.getLast());
+            reader.startAfter(row.getLast(), searchStart);
             while (true) {
                 int type = reader.readEvent();
                 if (TransactionHeader.isHeaderType(type)) {

@@ -2,6 +2,7 @@ package io.livemirror.connector.mysql.session;
 
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.mysql.binlog.BinlogReader;
+import io.livemirror.connector.mysql.binlog.FilePosition;
 import io.livemirror.connector.mysql.client.MysqlConnection;
 import io.livemirror.connector.mysql.client.MysqlServer;
 import io.livemirror.connector.mysql.client.MysqlUrl;
@@ -86,12 +87,11 @@ public final class MysqlDatabase implements SourceDatabase {
             return startAtPresent(context, log, state);
         }
         HistoryChecker.requireDatabase(context.server(), getCheckpoint(state));
+        StreamPosition position = new StreamPosition(getCheckpoint(state).run(), saved.offset());
+        FilePosition searchStart = ResumeHint.findStart(context, position);
         // The server finds the stream's start while the history is checked.
-        DatabaseSession.Start start = startStream(context, saved, state);
-        HistoryChecker.requireHistory(
-                context,
-                new StreamPosition(getCheckpoint(state).run(), saved.offset()),
-                MappingStore.getFingerprint(saved.stateId()));
+        DatabaseSession.Start start = startStream(context, saved, state, searchStart);
+        HistoryChecker.requireHistory(context, position, MappingStore.getFingerprint(saved.stateId()), searchStart);
         return start;
     }
 
@@ -107,22 +107,23 @@ public final class MysqlDatabase implements SourceDatabase {
         String databaseName = context.server().getDatabaseName();
         DatabaseSchema schema = DatabaseSchema.EMPTY.adoptReading(
                 SchemaReader.readTables(context.control(), databaseName, null), _ -> true);
-        int fingerprint = HistoryChecker.readFingerprint(context, new StreamPosition(run, run.firstOffset()));
+        int fingerprint = HistoryChecker.readFingerprint(context, new StreamPosition(run, run.firstOffset()), null);
         Map<String, TableMapping> mappings = new SourceReload(source, context.scope(), log)
                 .discardTables(savedState, state -> getCheckpoint(state).generation());
         MappingState state =
                 new MappingState(new MysqlCheckpoint(source.generation(), databaseName, run, schema), mappings);
         long stateId = MappingStore.setFingerprint(source.store().writeState(state, saved.stateId()), fingerprint);
-        return startStream(context, new SenderPosition(run.firstOffset(), stateId), state);
+        return startStream(context, new SenderPosition(run.firstOffset(), stateId), state, null);
     }
 
-    private static DatabaseSession.Start startStream(MysqlContext context, SenderPosition start, MappingState state)
+    private static DatabaseSession.Start startStream(
+            MysqlContext context, SenderPosition start, MappingState state, @Nullable FilePosition searchStart)
             throws SQLException {
         MysqlCheckpoint checkpoint = getCheckpoint(state);
         StreamPosition position = new StreamPosition(checkpoint.run(), start.offset());
         BinlogReader binlog =
                 context.scope().addResource(new BinlogReader(context.server().connect()));
-        binlog.startAfter(position.formatGtids());
+        binlog.startAfter(position.formatGtids(), searchStart);
         // No definition is ahead of the saved position, so a promotion or a restart puts none in doubt.
         return new DatabaseSession.Start(
                 start,

@@ -14,6 +14,7 @@ import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Turns the binary log and the fences into the source's log. */
@@ -27,6 +28,7 @@ final class MysqlStream implements LoadingStream {
     private final FenceQueue fences;
     private final PendingTableRecorder pendingTables;
     private final SchemaTracker schemas;
+    private final ResumeHintWriter hints;
     private final TransactionApplier applier;
 
     MysqlStream(
@@ -41,7 +43,8 @@ final class MysqlStream implements LoadingStream {
         fences = new FenceQueue(context);
         pendingTables = new PendingTableRecorder(context.source(), context.scope(), tables);
         schemas = new SchemaTracker(context, tables, fences, schema, position);
-        applier = new TransactionApplier(context, tables, schemas, binlog);
+        hints = new ResumeHintWriter(context);
+        applier = new TransactionApplier(context, tables, schemas, binlog, hints);
     }
 
     @Override
@@ -78,6 +81,11 @@ final class MysqlStream implements LoadingStream {
     public TableReader openTableReader(TableMapping mapping, TableSchema schema, SessionScope scope)
             throws SQLException {
         return new RangeReader(context.server(), schemas, fences, mapping, schema, scope);
+    }
+
+    @Override
+    public void confirmPositions(LongSupplier confirmableOffset) throws InterruptedException {
+        hints.writeHints(() -> tables.log.getSavedPosition().offset());
     }
 
     /** Applies whole transactions, from the reader's current event until its buffer is empty. */

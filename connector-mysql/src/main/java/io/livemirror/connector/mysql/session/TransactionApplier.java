@@ -26,6 +26,7 @@ final class TransactionApplier {
     private final FollowedTables tables;
     private final SchemaTracker schemas;
     private final BinlogReader binlog;
+    private final ResumeHintWriter hints;
     private final RowEventRouter router;
     private final XaTransactions xaTransactions;
     private final Set<String> affectedNames = new HashSet<>();
@@ -45,7 +46,13 @@ final class TransactionApplier {
     /** The definitions after the open transaction, or null if it has no DDL. */
     private @Nullable DatabaseSchema nextSchema;
 
-    TransactionApplier(MysqlContext context, FollowedTables tables, SchemaTracker schemas, BinlogReader binlog) {
+    TransactionApplier(
+            MysqlContext context,
+            FollowedTables tables,
+            SchemaTracker schemas,
+            BinlogReader binlog,
+            ResumeHintWriter hints) {
+        this.hints = hints;
         this.context = context;
         this.tables = tables;
         this.schemas = schemas;
@@ -72,6 +79,7 @@ final class TransactionApplier {
             }
             header = TransactionHeader.parse(type, body);
             offset = schemas.getPosition().offset() + 1;
+            hints.recordTransaction(binlog, header, schemas.getPosition());
             tables.advanceTo(offset - 1, header.commitMicros());
         } else if (preparingXid != null && type == EventTypes.XA_PREPARE) {
             boolean isOnePhase = body.readByte() != 0;

@@ -18,7 +18,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stores a source's {@link MappingState} as immutable JSON objects. An object counts only once a saved log entry has its
@@ -32,12 +37,14 @@ public final class MappingStore {
 
     private static final long FIRST_ID = 1L << 62;
     private static final long COUNTER_INCREMENT = 1L << 32;
+    private static final long HINT_TIMEOUT_MILLIS = 200;
 
     /** Lets a session start while the object store is unavailable. */
     private final ConcurrentNavigableMap<Long, MappingState> cachedStates = new ConcurrentSkipListMap<>();
 
     private final ObjectStore objectStore;
     private final String keyPrefix;
+    private final String hintKey;
     private final ObjectMapper mapper;
 
     public MappingStore(
@@ -47,6 +54,7 @@ public final class MappingStore {
             Class<? extends SourceCheckpoint> checkpointClass) {
         this.objectStore = objectStore;
         keyPrefix = connectorName + "/" + sourceId + "/";
+        hintKey = connectorName + "-hints/" + sourceId;
         mapper = MAPPERS.computeIfAbsent(checkpointClass, MappingStore::createMapper);
     }
 
@@ -152,6 +160,35 @@ public final class MappingStore {
                 objectStore.delete(key);
             }
         }
+    }
+
+    /** Replaces the source's one record that only speeds up a later session, so a failure is ignored. */
+    public void writeHint(Record hint) {
+        try {
+            objectStore.put(hintKey, MemorySegment.ofArray(ObjectEnvelope.encodeJson(hint)));
+        } catch (IOException exception) {
+            LoggerFactory.getLogger(MappingStore.class).debug("Cannot write object {}", hintKey, exception);
+        }
+    }
+
+    /** Returns null if the record is missing or damaged, or if the object store is slow. */
+    public <T> @Nullable T findHint(Class<T> hintClass) {
+        FutureTask<T> read = new FutureTask<>(
+                () -> mapper.readValue(ObjectEnvelope.readPayload(objectStore.get(hintKey), hintKey), hintClass));
+        Thread.startVirtualThread(read);
+        try {
+            return read.get(HINT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            return null;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return null;
+        }
+    }
+
+    public void deleteAllObjects() throws IOException {
+        deleteStatesBefore(Long.MAX_VALUE);
+        objectStore.delete(hintKey);
     }
 
     private String formatKey(long stateId) {
