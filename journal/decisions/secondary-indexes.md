@@ -45,6 +45,8 @@ an idle machine. For the last, other jobs kept its load average at 30 to 75, and
 | Newest 20, joined | 26,621 | 0 | 1,106 |
 | Ten seconds | 49,026 | 831 | 3,090 |
 
+On a quiet 32-core machine, six of the nine reads reached a fifth of PostgreSQL's rate ([runs](runs-of-0.5.0.md)).
+
 Searching the index is 5% of a node's CPU time in these runs, and reading the rows 5%. The rest is the [fixed cost](short-queries.md). The gains of the single changes were not measured apart.
 
 `bench --sources 6 --rows 12000000 --rate 300000 --no-queries --indexes` at `3g` wrote 4.0 bytes per change to local files, of 90 in all. The builders had 1.9% of a node's CPU
