@@ -67,7 +67,8 @@ def main() -> tuple[bool, str]:
         def sum_spilled_bytes() -> float:
             pages = [urllib.request.urlopen(f"http://127.0.0.1:{cluster.get_port(node_id, HTTP_OFFSET)}/metrics").read().decode()
                      for node_id in NODE_IDS]
-            return sum(float(line.split()[-1]) for page in pages for line in page.splitlines() if '"spill"' in line)
+            return sum(float(line.split()[-1]) for page in pages for line in page.splitlines()
+                       if '"spill_history"' in line or '"spill_cache"' in line)
 
         for node_id in NODE_IDS:
             # Each filter keeps all rows, and gives the query its own cached aggregate.
