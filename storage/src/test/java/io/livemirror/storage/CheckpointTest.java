@@ -4,9 +4,14 @@ import static io.livemirror.storage.fixture.ReplicaPair.BUFFER_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
+import io.livemirror.storage.fixture.SnapshotReader;
 import io.livemirror.storage.fixture.TestReplica;
+import io.livemirror.storage.fixture.TestSchemas;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -123,6 +128,25 @@ class CheckpointTest extends ReplicaPairTest {
 
         pair.assertSnapshot(pair.updateKeys(IntStream.range(0, ROW_COUNT).filter(key -> key % 5 == 1)));
         assertThat(pair.follower.getStore().getAnomalyCount()).isZero();
+    }
+
+    @Test
+    void findsKeysWhosePageOfARunIsDamaged() throws IOException {
+        pair.replicas.forEach(replica -> replica.getStore().enableFeatureLevel3());
+        loadTable();
+        for (String key : pair.objectStore.listKeys(".index")) {
+            pair.objectStore.overwriteBytes(key, 0, 64);
+        }
+        pair.follower.restartStore();
+        pair.follower.replayAll();
+        Batch keys = new Batch(new ColumnVector[] {new LongVector(new long[] {1}, null)}, 1);
+
+        try (SnapshotPin pin = pair.pinSnapshot(pair.follower, pair.getWatermark())) {
+            assertThat(SnapshotReader.readRows(pin.findRowGroups(TABLE_ID, keys), TestSchemas.PARCEL))
+                    .anyMatch(row -> row.startsWith("1|"));
+        }
+        pair.clock.advanceTime(Duration.ofSeconds(1));
+        assertThatThrownBy(pair.follower.getStore()::doWork).hasMessageContaining(".index is unreadable");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.livemirror.storage.snapshot;
 
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.Vectors;
@@ -51,7 +52,13 @@ final class RowFinder {
         PrimaryKeyCoder coder = new PrimaryKeyCoder(table.keyCoder());
         long[] codes = coder.computeCodes(keys.columns(), keys.rowCount());
         LongArrayList rowIds = new LongArrayList();
-        long coveredEndRowId = searchPrimaryRuns(codes, rowIds);
+        long coveredEndRowId;
+        try {
+            coveredEndRowId = searchPrimaryRuns(codes, rowIds);
+        } catch (UnreadableFileException _) {
+            // The read has reported the run, which is then rebuilt from the rows.
+            return listAllRows();
+        }
         for (LocalIndex index : indexes) {
             if (index.getCoder().equals(coder)) {
                 PairArray ranges = new PairArray(codes.length);
