@@ -84,9 +84,14 @@ final class SchemaTracker {
      */
     void commitDdl(StreamPosition next, DatabaseSchema nextSchema, Set<String> affectedNames) throws IOException {
         affectedNames.forEach(name -> ddlOffsets.put(name, next.offset()));
+        commitSchema(next, nextSchema);
+        // A reading that began before the position had advanced would not count for these tables.
         if (!affectedNames.isEmpty()) {
             verificationRequests.release();
         }
+    }
+
+    private void commitSchema(StreamPosition next, DatabaseSchema nextSchema) throws IOException {
         if (nextSchema.equals(schema)) {
             commitTransaction(next);
             return;
@@ -141,13 +146,12 @@ final class SchemaTracker {
         fences.waitForStream(scope);
         tables.runLocked(
                 context.scope(),
-                () -> commitDdl(
+                () -> commitSchema(
                         position,
                         schema.adoptReading(
                                 reading,
                                 name -> (tableName == null || tableName.equals(name))
-                                        && ddlOffsets.getOrDefault(name, 0L) <= start.offset()),
-                        Set.of()));
+                                        && ddlOffsets.getOrDefault(name, 0L) <= start.offset())));
     }
 
     private void reconcileTables() {
