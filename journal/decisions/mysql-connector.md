@@ -25,10 +25,14 @@ One run, with MySQL 8.4 (no syncs) and three nodes of 2 GiB on four cores of a b
 At 73,000 updates a second in transactions of 20, for 20 s, a sampled snapshot was 12 ms old at the median and 27 ms at p99. The connector's threads used 2.5 CPU seconds
 per million changes. The first 10 s, which compile the code, had a p99 of 107 ms. Four shards and 292,000 changes a second were not run.
 
+With a log file of about 250 MB, a killed leader made the snapshot 1,245 ms old (one kill), because the server scanned the file for the GTID set. With a stored
+and verified file position, three kills cost 747, 262 and 280 ms. That position is a separate object, because a write of the state every 16 MiB would stall the stream.
+
 ## Wrong guesses
 
 - A `bigint unsigned` below 2^63 was passed as a long to a `numeric(20,0)`, which is stored as bytes. The test of extreme values found it.
 - A stream from a stored file position repeats the file's first event with its old offset, which read as a jump of 4 GiB. The random test found it.
+- A new table appeared only at the next 10 s reading, because its reading was requested before the position passed the DDL. Tests that wait for an answer could not notice.
 - Backups listed the connectors' states by the one prefix `postgres/`.
 
 ## Not done
