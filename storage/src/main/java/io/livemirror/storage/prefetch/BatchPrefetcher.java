@@ -14,6 +14,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,8 @@ public final class BatchPrefetcher {
     /** A search of more keys allocates its scratch space, about 200 bytes per key, for one use. */
     private static final int MAX_REUSED_CODE_COUNT = 8192;
 
-    private static final ThreadLocal<KeySearch> SEARCHES = ThreadLocal.withInitial(KeySearch::new);
+    /** A node has 32 threads that can prefetch, of which few run at once. */
+    private static final Queue<KeySearch> IDLE_SEARCHES = new ArrayBlockingQueue<>(6);
 
     private final SourceContext context;
     private final SourceTables tables;
@@ -58,8 +62,11 @@ public final class BatchPrefetcher {
                 results.add(createResult(rowsByTableId));
             }
             try (ValueLoader values = new ValueLoader()) {
-                KeySearch search = codeCount > MAX_REUSED_CODE_COUNT ? new KeySearch() : SEARCHES.get();
+                KeySearch search = Objects.requireNonNullElseGet(IDLE_SEARCHES.poll(), KeySearch::new);
                 search.findRows(lookups, codeCount, getRecentCodes(), values);
+                if (codeCount <= MAX_REUSED_CODE_COUNT) {
+                    IDLE_SEARCHES.offer(search);
+                }
                 values.loadValues();
             }
             return results;
