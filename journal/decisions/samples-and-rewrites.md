@@ -41,6 +41,8 @@ the tables of `livemirror queries` at 3. The builds differ by all these changes,
 TPC-DS and the holdout suite were profiled for this work, so neither predicts new queries any more. On 32 quiet cores at scale factor 10, before the warm-up, the main suite took 0.85 of DuckDB's time and the holdout
 suite 0.99. The target of 0.5 is missed. Why the main suite had 0.58 in an earlier run on another machine is unknown; on 4 cores both suites together became 14% faster.
 
+Thirty star-schema queries, written without knowledge of these changes, took 0.96 of DuckDB 1.5.1's time at their first measurement, and at worst 3.4 times, with equal answers. That was on 6 million facts and 4 loaded cores.
+
 ## Warm-up
 
 On 4 loaded cores, the first pass over the holdout suite after a restart took 12.2 s, and the last 2.0 s. With the warm-up they took 6.3 and 1.8 s. The compiler's share of the CPU time of five passes fell from 48% to 30%.
@@ -51,7 +53,7 @@ Nodes that had idled for 20 minutes spent half of their CPU time compiling again
 
 ## What failed
 
-- **The jackknife estimator of distinct values** gave 8,216 for 485,560 Zipf-distributed URLs, and a grouping moved below a selective join: 198 ms instead of 60. The estimator now uses the values that occur twice.
+- **The jackknife estimator of distinct values** gave 8,216 for 485,560 Zipf-distributed URLs, and a grouping moved below a selective join: 198 ms instead of 60. Using the values that occur twice gave 38,950, which still was not enough. The rule now also compares the keys with the rows of the hash table, which gave 93 ms on new nodes.
 - **Costs without row widths** joined a table with five text columns first. TPC-H 10 went from 63 to 97 ms.
 - **Tracing a key through an aggregation** to its table's distinct count estimated 11 rows for 71,540 in TPC-DS 59.
 - **Loading strings ahead** of hashing and comparing them, and copying up to 128 bytes by words, left the profile's shares unchanged. Not kept.

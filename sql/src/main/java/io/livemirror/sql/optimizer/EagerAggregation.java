@@ -101,16 +101,11 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
                         .toList(),
                 probe);
         if (!isReducing(
-                lowerKeys,
-                joinNode,
-                probe,
-                Math.min(
-                        Math.max(MAX_SMALL_GROUP_COUNT, 2 * estimator.estimateRowCount(build)),
-                        lowerKeys.stream()
-                                        .allMatch(key -> ValueFilter.supportsType(
-                                                key.column().type()))
-                                ? Double.MAX_VALUE
-                                : estimator.estimateRowCount(joinNode)))) {
+                        lowerKeys,
+                        joinNode,
+                        probe,
+                        Math.max(MAX_SMALL_GROUP_COUNT, 2 * estimator.estimateRowCount(build)))
+                || discardsManyUnfilteredKeys(join, probe, build)) {
             return null;
         }
         AggregateDecomposition decomposition = AggregateDecomposition.of(aggregate.calls(), allocator);
@@ -123,6 +118,15 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
                         new Aggregate(aggregate.keys(), decomposition.upperCalls()),
                         LogicalNode.of(join, groups, pushAggregates(build)))
                 .addColumns(decomposition.results());
+    }
+
+    /** A string key has no runtime filter, so the lower aggregate would group all the rows that the join discards. */
+    private boolean discardsManyUnfilteredKeys(Join join, LogicalNode probe, LogicalNode build) {
+        List<Expression> keys = Assignment.getValues(createKeys(join.conjuncts(), probe)).stream()
+                .filter(key -> !ValueFilter.supportsType(key.type()))
+                .toList();
+        return estimator.estimateGroupCount(probe, keys)
+                > Math.max(OperatorCosts.MAX_CODED_GROUP_COUNT, MIN_REDUCTION * estimator.estimateRowCount(build));
     }
 
     private static boolean canPushCall(AggregateInvocation call, ColumnSet buildColumns) {

@@ -30,7 +30,7 @@ record OperatorCosts(boolean hasSingleSource, ColumnSet carriedColumns) {
     private static final double STRING_KEY_COST_RATIO = 4;
 
     /** Strings with at most this many values are usually dictionary codes. */
-    private static final double MAX_CODED_GROUP_COUNT = 4096;
+    static final double MAX_CODED_GROUP_COUNT = 4096;
 
     /** Each thread of each node outputs its own copy of a frequent group. */
     private static final double PARTIAL_GROUP_COPY_COUNT = 24;
