@@ -58,3 +58,6 @@ SELECT name, year, sum(price / 3), avg(discount / 0.7) FROM sale JOIN item ON co
 -- Unique keys, dense and sparse
 SELECT sale.id, name, category, cost, date FROM sale LEFT JOIN item ON item.id = item_id LEFT JOIN day ON day.id = customer_id AND week % 9 = 0
 SELECT sale.id, note, category FROM sale JOIN item ON item.id * 17 - 300 = customer_id - quantity
+
+-- A filter that is too slow to evaluate on a sample
+SELECT sale.id, name FROM sale LEFT JOIN item ON code = item_id WHERE sale.id = 7 AND length(factorial(20000 + sale.id % 2)::text) > 0

@@ -1,11 +1,11 @@
 package io.livemirror.sql.relation;
 
 import io.livemirror.core.thread.ThreadBudget;
-import io.livemirror.core.type.DataType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Evaluator;
@@ -28,6 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class SampleEvaluator {
     /** Bounds the planning time of costly expressions. */
     private static final long MAX_EVALUATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A function can be arbitrarily slow, so an expression with one is abandoned after this long, and its batches start small. */
+    private static final long MAX_FUNCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    /** Each evaluated row extends that by more than an ordinary function takes before it is compiled. */
+    private static final long FUNCTION_NANOS_PER_ROW = 2000;
+
+    private static final int FIRST_SLICE_ROW_COUNT = 4;
 
     private static final int MAX_MEMOIZED_COUNT = 64;
 
@@ -88,7 +96,7 @@ public final class SampleEvaluator {
                     Expressions.remapColumns(value, index -> Arrays.binarySearch(indexes, index)), context);
             return tryEvaluate(
                     ExpressionCompiler.compile(folded, context),
-                    value.type(),
+                    value,
                     columns,
                     startNanos + MAX_EVALUATION_NANOS - evaluationNanos);
         } catch (RuntimeException _) {
@@ -101,38 +109,55 @@ public final class SampleEvaluator {
     }
 
     private @Nullable LongVector tryEvaluate(
-            Evaluator evaluator, DataType type, List<List<byte[]>> columns, long deadlineNanos) {
+            Evaluator evaluator, Expression value, List<List<byte[]>> columns, long deadlineNanos) {
         long[] values = new long[sample.rowCount()];
         boolean[] nulls = new boolean[values.length];
+        boolean maybeSlow = Expressions.canFail(value);
         int firstRow = 0;
         for (int batchIndex = 0; firstRow < values.length; batchIndex++) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                return null;
+            Batch batch = decodeBatch(columns, batchIndex);
+            for (int start = 0; start < batch.rowCount(); ) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    return null;
+                }
+                int rowCount = maybeSlow
+                        ? Math.min(batch.rowCount() - start, FIRST_SLICE_ROW_COUNT + firstRow)
+                        : batch.rowCount();
+                ColumnVector result = evaluator.evaluate(
+                        rowCount == batch.rowCount()
+                                ? batch
+                                : batch.select(Vectors.createRange(start, rowCount), rowCount));
+                System.arraycopy(
+                        result instanceof LongVector longs
+                                ? longs.values()
+                                : KeyColumns.ofAllColumns(List.of(value.type()))
+                                        .computeHashes(new Batch(new ColumnVector[] {result}, rowCount)),
+                        0,
+                        values,
+                        firstRow,
+                        rowCount);
+                boolean[] resultNulls = result.nulls();
+                if (resultNulls != null) {
+                    System.arraycopy(resultNulls, 0, nulls, firstRow, rowCount);
+                }
+                // The first slice also loads classes.
+                if (maybeSlow && firstRow == 0) {
+                    deadlineNanos = System.nanoTime() + MAX_FUNCTION_NANOS;
+                }
+                firstRow += rowCount;
+                start += rowCount;
+                deadlineNanos += FUNCTION_NANOS_PER_ROW * rowCount;
             }
-            ColumnVector[] vectors = new ColumnVector[columns.size()];
-            int rowCount = 0;
-            for (int index = 0; index < vectors.length; index++) {
-                Batch column = BatchCodec.decodeBatch(
-                        ByteBuffer.wrap(columns.get(index).get(batchIndex)));
-                vectors[index] = column.columns()[0];
-                rowCount = column.rowCount();
-            }
-            ColumnVector result = evaluator.evaluate(new Batch(vectors, rowCount));
-            System.arraycopy(
-                    result instanceof LongVector longs
-                            ? longs.values()
-                            : KeyColumns.ofAllColumns(List.of(type))
-                                    .computeHashes(new Batch(new ColumnVector[] {result}, rowCount)),
-                    0,
-                    values,
-                    firstRow,
-                    rowCount);
-            boolean[] resultNulls = result.nulls();
-            if (resultNulls != null) {
-                System.arraycopy(resultNulls, 0, nulls, firstRow, rowCount);
-            }
-            firstRow += rowCount;
         }
         return new LongVector(values, nulls);
+    }
+
+    private static Batch decodeBatch(List<List<byte[]>> columns, int batchIndex) {
+        List<Batch> parts = columns.stream()
+                .map(column -> BatchCodec.decodeBatch(ByteBuffer.wrap(column.get(batchIndex))))
+                .toList();
+        return new Batch(
+                parts.stream().map(part -> part.columns()[0]).toArray(ColumnVector[]::new),
+                parts.getFirst().rowCount());
     }
 }
