@@ -82,6 +82,8 @@ class MysqlChangeTest extends SourceTestBase {
                 CREATE TABLE spare LIKE item; ALTER TABLE spare REMOVE PARTITIONING; ALTER TABLE item EXCHANGE PARTITION c WITH TABLE spare
                 SET binlog_format = STATEMENT; UPDATE item SET label = 'statement' WHERE id < 50
                 BEGIN; DELETE FROM item WHERE id = 51; SAVEPOINT s; CREATE TEMPORARY TABLE x (id int); DELETE FROM item WHERE id = 52; ROLLBACK TO s; COMMIT
+                SET binlog_format = STATEMENT; CREATE TEMPORARY TABLE item (id int, label int); TRUNCATE item; DROP TABLE item
+                SET binlog_format = STATEMENT; CREATE TEMPORARY TABLE item (id int, label int); ALTER TABLE item DROP label, ADD label varchar(10) AFTER id
                 SET binlog_row_image = MINIMAL; UPDATE item SET label = 'minimal' WHERE id = 60
                 CREATE TABLE _item_gho LIKE item; ALTER TABLE _item_gho MODIFY amount int; INSERT INTO _item_gho SELECT id, -amount, label, state FROM item; RENAME TABLE item TO _item_del, _item_gho TO item
                 CREATE TABLE copy (PRIMARY KEY (id)) SELECT * FROM item WHERE id > 70; RENAME TABLE item TO former, copy TO item
@@ -101,10 +103,15 @@ class MysqlChangeTest extends SourceTestBase {
 
         shard.execute("ALTER TABLE item ADD twice int AS (id * 2), ADD token char(8) DEFAULT (concat('t', id))");
         waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, twice, token FROM item"));
-        shard.execute("ALTER TABLE item ADD price decimal(4,1) DEFAULT 1, ADD printed text AS (concat(price)) STORED");
-        waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, printed FROM item"));
-        shard.execute("ALTER TABLE item MODIFY price decimal(6,2)");
-        assertEqualAfterLoad(shard, "SELECT id, printed FROM item");
+        shard.execute(
+                "ALTER TABLE item ADD price decimal(5,1) DEFAULT 1.5, ADD due timestamp NULL DEFAULT '2020-01-01', ADD summary text AS (concat(price, hour(due))) STORED");
+        waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, summary FROM item"));
+        for (String script : List.of(
+                "ALTER TABLE item MODIFY price decimal(8,3)",
+                "SET time_zone = '+09:00'; ALTER TABLE item FORCE, ALGORITHM = COPY")) {
+            shard.execute(script);
+            assertEqualAfterLoad(shard, "SELECT id, summary FROM item");
+        }
         shard.execute("SET sql_log_bin = 0; ALTER TABLE item ADD unlogged int DEFAULT 3");
         shard.execute("DELETE FROM item WHERE id = 100");
         waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, unlogged FROM item"));

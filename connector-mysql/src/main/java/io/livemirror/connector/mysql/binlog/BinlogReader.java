@@ -22,6 +22,8 @@ public final class BinlogReader implements AutoCloseable {
     private static final int TYPE_OFFSET = 4;
     private static final int SIZE_OFFSET = 9;
     private static final int END_POSITION_OFFSET = 13;
+    private static final int FLAGS_OFFSET = 17;
+    private static final int THREAD_SPECIFIC_FLAG = 4;
     private static final int CHECKSUM_BYTES = 4;
     private static final int FIRST_EVENT_OFFSET = 4;
     private static final int FILE_OFFSET_BITS = 39;
@@ -33,6 +35,7 @@ public final class BinlogReader implements AutoCloseable {
 
     private final MysqlConnection connection;
     private final ByteCursor body = new ByteCursor();
+    private boolean isThreadSpecific;
     private final CRC32 checksum = new CRC32();
     private @Nullable InputStream payload;
     private boolean hasChecksums;
@@ -110,6 +113,11 @@ public final class BinlogReader implements AutoCloseable {
         connection.close();
     }
 
+    /** Returns whether the current event can name a temporary table of its session. */
+    public boolean isThreadSpecific() {
+        return isThreadSpecific;
+    }
+
     /** The server ends a stream when another has the same id. */
     private static long createServerId() {
         return ThreadLocalRandom.current().nextLong(1L << 31, 1L << 32);
@@ -123,6 +131,7 @@ public final class BinlogReader implements AutoCloseable {
         }
         isTruncated = connection.isTruncated();
         int type = packet.data[start + TYPE_OFFSET] & 0xFF;
+        isThreadSpecific = (packet.data[start + FLAGS_OFFSET] & THREAD_SPECIFIC_FLAG) != 0;
         int end = packet.limit;
         eventBytes = end - start;
         if (type == EventTypes.FORMAT_DESCRIPTION) {

@@ -18,8 +18,8 @@ public final class QueryEvents {
 
     private QueryEvents() {}
 
-    public static LoggedStatement parseStatement(int type, ByteCursor body, CharacterSets characterSets)
-            throws SQLException {
+    public static LoggedStatement parseStatement(
+            int type, ByteCursor body, CharacterSets characterSets, boolean isThreadSpecific) throws SQLException {
         body.skipBytes(2 * Integer.BYTES);
         int databaseLength = body.readByte();
         body.skipBytes(Short.BYTES);
@@ -47,6 +47,6 @@ public final class QueryEvents {
                 .getCharacterSet(collationId)
                 .decoder()
                 .decodeText(body.data, body.position, body.limit - body.position);
-        return new LoggedStatement(databaseName, sql, new SqlMode(modeBits));
+        return new LoggedStatement(databaseName, sql, new SqlMode(modeBits), isThreadSpecific);
     }
 }

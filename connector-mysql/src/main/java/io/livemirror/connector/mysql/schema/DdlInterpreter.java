@@ -64,6 +64,11 @@ public final class DdlInterpreter {
     private void interpretStatement() {
         String verb = tokens.readKeyword();
         boolean isOnTable = tokens.acceptKeywords("TABLE") || tokens.acceptKeywords("TABLES");
+        if (statement.mayUseTemporaryTable() && (verb.equals("TRUNCATE") || (isOnTable && verb.equals("ALTER")))) {
+            // In statement format, the name can mean a temporary table that hides the followed one.
+            markUnknown(readTableName(tokens));
+            return;
+        }
         switch (isOnTable ? verb + " TABLE" : verb) {
             case "CREATE TABLE" -> {
                 boolean isConditional = tokens.acceptKeywords("IF", "NOT", "EXISTS");

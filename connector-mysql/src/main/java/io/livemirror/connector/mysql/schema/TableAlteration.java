@@ -158,8 +158,7 @@ final class TableAlteration {
         columns.set(index, old.withName(tokens.peekToken().text()));
         ColumnClause clause = new ColumnClause(tokens);
         boolean keepsValues = mode.isStrict() && clause.keepsValuesOf(old);
-        // A generated column can depend on the type or the collation of its inputs.
-        changesRows |= !keepsValues || table.columns().stream().anyMatch(MysqlColumn::isGenerated);
+        changesRows |= !keepsValues || hasGeneratedColumn();
         boolean keepsMissingValue =
                 keepsValues && TypeWidening.isWidening(old.type().toMirroredType(), clause.type.toMirroredType());
         MysqlColumn column = clause.createColumn(old.number(), keepsMissingValue ? old.missingValue() : null);
@@ -171,15 +170,21 @@ final class TableAlteration {
         }
     }
 
-    private static void parseOptions(SqlTokens tokens) {
+    private void parseOptions(SqlTokens tokens) {
         while (!tokens.isAtEnd() && !tokens.acceptKeywords("FORCE")) {
             tokens.acceptKeywords("DEFAULT");
             String option = tokens.acceptKeywords("CHARACTER", "SET") ? "CHARSET" : tokens.readKeyword();
             tokens.acceptKeywords("=");
             String value = tokens.readToken().text();
+            changesRows |= option.equals("ALGORITHM") && value.equalsIgnoreCase("COPY") && hasGeneratedColumn();
             SqlTokens.requireSyntax(
                     HARMLESS_OPTIONS.contains(option) || (option.equals("ENGINE") && value.equalsIgnoreCase("InnoDB")));
         }
+    }
+
+    /** The server computes such a column again, from the new types and collations and in the session's time zone. */
+    private boolean hasGeneratedColumn() {
+        return table.columns().stream().anyMatch(MysqlColumn::isGenerated);
     }
 
     private int getIndex(MysqlColumn old) {

@@ -139,7 +139,7 @@ final class TransactionApplier {
     }
 
     private LoggedStatement parseStatement(int type, ByteCursor body) throws SQLException {
-        return QueryEvents.parseStatement(type, body, context.characterSets());
+        return QueryEvents.parseStatement(type, body, context.characterSets(), binlog.isThreadSpecific());
     }
 
     /** The server writes the statements that delimit transactions in one spelling. */

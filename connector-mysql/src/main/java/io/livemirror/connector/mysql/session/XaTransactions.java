@@ -109,7 +109,7 @@ final class XaTransactions {
     private boolean isNextEventStart(BinlogReader reader, String xid) throws SQLException, IOException {
         context.scope().requireActive();
         return reader.readEvent() == EventTypes.QUERY
-                && QueryEvents.parseStatement(EventTypes.QUERY, reader.getBody(), context.characterSets())
+                && QueryEvents.parseStatement(EventTypes.QUERY, reader.getBody(), context.characterSets(), false)
                         .sql()
                         .equals(START + xid);
     }
