@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.simulation;
 
 import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.cluster.catalog.CatalogEditor;
 import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
@@ -37,11 +38,18 @@ final class PriceTable {
             editor.putTable(new TableDefinition(
                     new TableSchema(tableId, version, "public", "price", columns, List.of(1)), List.of(), 3));
             if (old != null && !widens) {
-                cluster.senders.forEach(
-                        sender -> editor.updateReusedNames(names -> names.withMigration(tableId, sender.sourceId, 1)));
+                cluster.senders.forEach(sender -> declareMigration(editor, sender.sourceId));
             }
         });
         changeVersions.add(cluster.getCatalog().version());
+    }
+
+    /** A source that is created after the table's name was reused needs this too. */
+    static void declareMigration(CatalogEditor editor, int sourceId) {
+        TableDefinition table = findTable(editor.getCatalog());
+        if (table != null) {
+            editor.updateReusedNames(names -> names.withMigration(table.schema().id(), sourceId, 1));
+        }
     }
 
     /** Returns whether the definition changed after {@code catalog}, and at or before {@code lastVersion}. */

@@ -145,7 +145,10 @@ final class SimulatedCluster implements AutoCloseable {
 
     int createSource(boolean isStaged) {
         int sourceId = getCatalog().nextId();
-        updateCatalog(editor -> editor.createSource("shard_" + sourceId, isStaged, null));
+        updateCatalog(editor -> {
+            editor.createSource("shard_" + sourceId, isStaged, null);
+            PriceTable.declareMigration(editor, sourceId);
+        });
         logChecker.addSource(sourceId);
         return sourceId;
     }
