@@ -23,4 +23,7 @@
 
 Below feature level 3 no ids are sent. A node then reads the store, and adopts a peer's version only while that fails.
 
+**An independent test** then paused nodes after `DROP COLUMN`, a `DELETE` and discarded sequences, without a loss. But a late `RENAME` with a new table of the old name hid the rows that were saved since,
+and a late `FINISH FORCE` ended the source. Both now count as drops (`CatalogComparisonTest`).
+
 **Tests.** The script, also with `--source`, and `CatalogServiceTest.runningNodeDoesNotApplyItsDropToAStoreThatWasPutBack`.

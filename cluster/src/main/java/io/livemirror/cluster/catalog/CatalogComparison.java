@@ -1,5 +1,7 @@
 package io.livemirror.cluster.catalog;
 
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,19 +19,36 @@ public record CatalogComparison(Catalog known, Catalog stored) {
         return !CatalogStore.hasSameHistory(known, stored);
     }
 
-    /** Returns whether {@code known} lacks a source, a table, a column or a writable table's file of {@code stored}. */
+    /**
+     * Returns whether {@code known} lacks a source, a table, a column, a snapshot or a writable table's file of {@code stored}. Finishing a
+     * source, or giving a name to another table or column, counts too, because it hides the rows that were sent since.
+     */
     public boolean dropsData() {
-        return !known.sources().keySet().containsAll(stored.sources().keySet())
+        return stored.sources().values().stream().anyMatch(source -> {
+                    SourceDefinition current = known.sources().get(source.id());
+                    return current == null || (current.finished() && !source.finished());
+                })
                 || stored.snapshots().stream()
                         .anyMatch(snapshot -> NamedSnapshot.findById(known, snapshot.id()) == null)
                 || !Set.copyOf(known.getWorkspaces().listFileKeys())
                         .containsAll(stored.getWorkspaces().listFileKeys())
-                || stored.tables().values().stream().anyMatch(table -> {
-                    TableDefinition current = known.tables().get(table.schema().id());
-                    return current == null
-                            || table.schema().columns().stream()
-                                    .anyMatch(column -> current.schema().findColumnIndex(column.id()) < 0);
-                });
+                || stored.tables().values().stream().anyMatch(table -> dropsTableData(table.schema()));
+    }
+
+    private boolean dropsTableData(TableSchema table) {
+        TableSchema current = known.findTableSchema(table.id());
+        TableDefinition named = known.findTable(table.schemaName(), table.name());
+        return current == null
+                || (named != null && named.schema().id() != table.id())
+                || table.columns().stream().anyMatch(column -> dropsColumn(current, column));
+    }
+
+    private static boolean dropsColumn(TableSchema current, ColumnSchema column) {
+        int index = current.findColumnIndex(column.id());
+        return index < 0
+                || (!current.columns().get(index).name().equals(column.name())
+                        && current.columns().stream()
+                                .anyMatch(other -> other.name().equals(column.name())));
     }
 
     /** Returns a line for each name whose definition differs. */

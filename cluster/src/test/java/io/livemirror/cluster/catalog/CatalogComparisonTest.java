@@ -37,6 +37,42 @@ class CatalogComparisonTest {
     }
 
     @Test
+    void reusedNameHidesDataAndARenameDoesNot() {
+        List<ColumnSchema> columns = stored.findTableSchema(TABLE_ID).columns();
+        Consumer<CatalogEditor> rename = editor -> putTable(editor, TABLE_ID, "old_item", columns);
+        assertThat(compareEdit(rename).dropsData()).isFalse();
+        assertThat(compareEdit(rename.andThen(editor -> putTable(editor, TABLE_ID + 1, "item", columns)))
+                        .dropsData())
+                .isTrue();
+
+        ColumnSchema renamed = new ColumnSchema(2, "former", DataType.BIGINT, false, null);
+        ColumnSchema added = new ColumnSchema(3, "column_2", DataType.BIGINT, true, null);
+        assertThat(compareEdit(editor -> putTable(editor, TABLE_ID, "item", List.of(columns.getFirst(), renamed)))
+                        .dropsData())
+                .isFalse();
+        assertThat(compareEdit(editor ->
+                                putTable(editor, TABLE_ID, "item", List.of(columns.getFirst(), renamed, added)))
+                        .dropsData())
+                .isTrue();
+    }
+
+    @Test
+    void finishingASourceHidesData() {
+        SourceDefinition source = new SourceDefinition(
+                9, "shard", false, false, new Placement(List.of(1), List.of(1), List.of(1), 1), null);
+        Catalog open = editCatalog(stored, editor -> editor.putSource(source));
+        Catalog finished = editCatalog(open, editor -> editor.putSource(source.withFinished(true)));
+
+        assertThat(new CatalogComparison(finished, open).dropsData()).isTrue();
+        assertThat(new CatalogComparison(finished, finished).dropsData()).isFalse();
+    }
+
+    private static void putTable(CatalogEditor editor, int tableId, String name, List<ColumnSchema> columns) {
+        editor.putTable(new TableDefinition(
+                new TableSchema(tableId, 2, "public", name, columns, List.of(1), false), List.of(), 4));
+    }
+
+    @Test
     void equalEditsOfOneVersionAreAFork() {
         CatalogComparison comparison = new CatalogComparison(
                 editCatalog(stored, editor -> editor.addSchema("sales")),
