@@ -44,3 +44,7 @@ In the last run, a restart took 13 s until lag was under 50 ms, and 22 s until e
 
 With `--workload large --payload-length 0 --rows 60000000`, lag recovered 23 s after a restart and the dashboards 5 s later. That run read 0.67 pages per change, including the restart and the analysts' scans.
 With three nodes and 31 million parcels, every dashboard answered within 2 s of the leader's kill, because the follower had adopted the stored aggregates.
+
+With `--rows 80000000`, half of the dashboards still timed out after 120 s, at 1.17 pages per change. Refreshes of missed runs, and newer runs of a family, could overtake a slow run, which then undid their work. With both
+waiting for it, all answered after about 80 s, with a p99 of 54 to 118 ms. That is one run each, and **still far too slow**. Half of the reads then came from the last 2 s of each catch-up, which queries do not share.
+Sharing those too had not converged after 71 s, and was not kept.

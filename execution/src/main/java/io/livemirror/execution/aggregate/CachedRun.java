@@ -9,6 +9,7 @@ import io.livemirror.execution.scan.PinnedSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,10 @@ record CachedRun(
 
     /** The same after a timeout or a restore, which a client may take longer to follow with a run. */
     static final long INTERRUPTED_REFRESH_NANOS = TimeUnit.MINUTES.toNanos(15);
+
+    private static final long MAX_OVERTAKEN_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+    private static final long RUN_ORDER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Returns the output of {@code aggregate}, or null if the caller must scan without the cache. */
     @Nullable
@@ -95,6 +100,7 @@ record CachedRun(
                 query.refreshContinuously(
                         getSourceNamesById(), staysCurrent ? LARGE_INPUT_REFRESH_NANOS : 0, scheduler);
             }
+            waitForEarlierRuns(aggregate, query, snapshot);
             MorselSource result = Aggregations.tryRunCached(aggregate.node(), aggregate, query, sources, context);
             isSuccess = true;
             return result;
@@ -109,6 +115,20 @@ record CachedRun(
                         cache.isLargeInput(aggregate, sources) ? INTERRUPTED_REFRESH_NANOS : LARGE_INPUT_REFRESH_NANOS,
                         scheduler);
             }
+        }
+    }
+
+    /** A run that this one overtook would have to undo its corrections, which reads the deleted rows again. */
+    private void waitForEarlierRuns(ScanAggregate aggregate, AggregateCache.Query query, long snapshot) {
+        long startNanos = System.nanoTime();
+        while (query.getActivity().hasAwaitedRun(snapshot, MAX_OVERTAKEN_MICROS)
+                && cache.isLargeInput(aggregate, sources)
+                && System.nanoTime() - startNanos < RUN_ORDER_TIMEOUT_NANOS) {
+            context.yieldToScheduler();
+            context.callBlocking(() -> {
+                LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+                return true;
+            });
         }
     }
 

@@ -217,6 +217,13 @@ final class CachedScan implements MorselSource {
 
         void readMorsel(Morsel morsel, @Nullable BatchSink morselSink) {
             if (morsel.history.isScanExpensive()) {
+                // A slow run would undo the refresh's corrections, and the next refresh would repeat them.
+                if (morselSink == null
+                        && !morsel.partial.isUncached()
+                        && query.getActivity().hasAwaitedRun(morsel.source.pin().getTimestamp(), maxUndoneMicros)) {
+                    visitor.accept(morsel.partial, null);
+                    return;
+                }
                 new SharedCatchUp(query, morsel.source, morsel.history, morsel.run.log, context)
                         .runIfBehind(morsel.partial);
             }

@@ -23,9 +23,6 @@ public final class ContinuousRefresh extends CacheRefresh {
     /** Runs at up to this interval keep the partials current themselves. */
     private static final long MAX_RUN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_300);
 
-    /** A run that is older has passed the partials that existed, and they must not wait for it any longer. */
-    private static final long MAX_AWAITED_RUN_MICROS = TimeUnit.SECONDS.toMicros(15);
-
     private final AggregateCache.Query query;
     private final RunActivity activity;
     private final Clock clock;
@@ -117,10 +114,7 @@ public final class ContinuousRefresh extends CacheRefresh {
             return scans;
         }
         CachedScan scan = new CachedScan(query.getLastAggregate(), query, List.of(source), context);
-        if (!activity.hasRunBefore(source.pin().getTimestamp())
-                || activity.hasRunBefore(source.pin().getTimestamp() - MAX_AWAITED_RUN_MICROS)) {
-            scan.correctPartials();
-        }
+        scan.correctPartials();
         long uncachedRowCount = scan.countUncachedRows();
         if (uncachedRowCount == 0 || !scans) {
             return uncachedRowCount == 0;

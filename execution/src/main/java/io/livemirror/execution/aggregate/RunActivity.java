@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 final class RunActivity {
     private static final long MIN_SLOW_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** A run that is older has passed the partials that existed, or cannot use them. */
+    private static final long MAX_AWAITED_RUN_MICROS = TimeUnit.SECONDS.toMicros(15);
+
     private final Clock clock;
     private final List<Long> runningSnapshots = new ArrayList<>(1);
     private boolean wasInterrupted;
@@ -61,6 +64,16 @@ final class RunActivity {
     /** Returns whether a run would have to undo a correction to {@code timestamp}. */
     synchronized boolean hasRunBefore(long timestamp) {
         return !runningSnapshots.isEmpty() && Collections.min(runningSnapshots) < timestamp;
+    }
+
+    /** Returns whether a run precedes {@code timestamp} by over {@code minGapMicros}, and should use the partials first. */
+    synchronized boolean hasAwaitedRun(long timestamp, long minGapMicros) {
+        for (long snapshot : runningSnapshots) {
+            if (snapshot < timestamp - minGapMicros && snapshot > timestamp - MAX_AWAITED_RUN_MICROS) {
+                return true;
+            }
+        }
+        return false;
     }
 
     synchronized boolean hasSucceeded() {
