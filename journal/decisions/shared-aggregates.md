@@ -47,4 +47,4 @@ With three nodes and 31 million parcels, every dashboard answered within 2 s of 
 
 With `--rows 80000000`, half of the dashboards still timed out after 120 s, at 1.17 pages per change. Refreshes of missed runs, and newer runs of a family, could overtake a slow run, which then undid their work. With both
 waiting for it, all answered after about 80 s, with a p99 of 54 to 118 ms. That is one run each, and **still far too slow**. Half of the reads then came from the last 2 s of each catch-up, which queries do not share.
-Sharing those too had not converged after 71 s, and was not kept.
+Sharing those too took about 90 s, and was not kept.
