@@ -76,3 +76,44 @@ short, with a quarter of the default rows, so they do not show that the rate hol
 
 On this workload 0.3.0 uses 11% more CPU time than 0.2.0, and its median queries take 15 to 20% longer. Its p99 lag misses the
 goal of 15 ms. With `--sources 200`, a single run failed with a p99 lag of 106 ms, while the nodes used 20 of their 24 cores.
+
+## Other rates, and the runs after the spill, index and aggregate changes
+
+`bench` at full size on an otherwise idle 32-core virtual machine. *Wait* is how long its cores waited for the host's, in seconds. No answer was wrong.
+
+| Commit | Options | Seconds | Wait | Passed | Lag p50, p99 (ms) | CPU s per million | Disk bytes (log, objects, spills) | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2aae84b7 | diverse, 1.8 M, 32g | 120 | 3,243 | No | 40,400, infinite | 14.4 | 335 (144, 127, 43) | 1.08 M achieved |
+| d69fc9d6 | 5 M | 120 | 1,459 | No | 51,400, infinite | 4.69 | 122 (44, 37, 41) | 3.98 M achieved |
+| 2aae84b7 | 3.5 M, 200 sources | 120 | 596 | No | 11,100, infinite | 5.99 | 127 (50, 45, 32) | |
+| d69fc9d6 | 2 M, 1 source | 120 | 50 | No | 109, 3,860 | 4.92 | 93 (48, 31, 8) | Replay stage 74 ms |
+| 2aae84b7 | 1.8 M, 4g | 120 | 233 | No | 27,100, infinite | 14.2 | 143 (47, 38, 57) | 1.46 M achieved; the pool loads 2,780 bytes per change |
+| d69fc9d6 | 3.5 M, hot-rows | 120 | 382 | No | 38, 332 | 5.22 | 81 (56, 20, 5) | |
+| acb754f8 | 3.5 M | 60 | 200 | No | 25, 123 | 5.48 | 74 (49, 23, 2) | Queries use 7.1 cores, replay 4.9 |
+| a12fd227 | 3.5 M, `--tick 8ms` | 60 | 50 | No | 47, 938 | 6.10 | 89 (48, 26, 14) | An experiment |
+| acb754f8 | diverse, 1.2 M, 32g | 60 | 7 | No | 27, 224 | 15.3 | 270 (148, 116, 0) | The log stalls from about 300 MB/s |
+| a12fd227 | The same, `--tick 8ms` | 60 | 6 | No | 24, 80 | 13.1 | 292 (146, 126, 0) | An experiment |
+| acb754f8 | 1.8 M, 8g | 120 | 4 | Yes | 19, 35 | 7.96 | 75 (51, 22, 0) | Analysts' median 100 ms |
+| a12fd227 | 1.8 M, large-transaction | 120 | 1 | Yes | 17, 29 | 6.58 | 73 (52, 19, 0) | |
+| ac943f67 | 1.8 M, source-down | 120 | 143 | Yes | | | | Recovery in 2.5 s. No change was aimed at the earlier failure, whose cause is unknown. |
+| 8faa46c6 | large | 60 | 8 | | | | | Stopped after 880 s without a report |
+| dbf66e17 | large, the load's first 150 s | | 0 | | | | | 417,000 to 495,000 rows a second, up to 39% of the rows |
+| ad9978f3 | 3.5 M | 60 | 41 | Yes | 20, 40 | 4.33 | 70 (49, 21, 0) | Queries use 4.6 cores, replay 4.6 |
+| e868292f | diverse, 1.2 M, 32g | 60 | 3 | No | 21, 823 | 13.6 | 253 (140, 111, 0) | |
+| ad9978f3 | 1.8 M, 4g | 60 | 3 | No | 44, infinite | 12.4 | 94 (51, 34, 8) | Keeps up. The pool loads 2,190 bytes per change, and the collector uses 5 cores. |
+| aa7c548f | 3.5 M | 120 | 6, 10, 1 | Yes, 3 times | p99 33, 40, 37 | 4.11, 4.33, 4.00 | 71 (49, 21, 0) | Cores: replay 4.7, queries 4.1, ingest 1.1, log 1.1, storage 0.8 |
+| 137332f8 | The same, alternating | 120 | 61, 4, 2 | No, 3 times | p99 199, 148, 149 | 6.38, 6.40, 6.45 | 183, 188, 187 | |
+
+`livemirror lookups` on e868292f, once, with a wait of 122 s:
+
+| Read | Per second | p99 (ms) | PostgreSQL, per second |
+| --- | --- | --- | --- |
+| primary_key | 18,290 | 2.4 | 65,341 |
+| unique_text | 18,275 | 2.2 | 66,730 |
+| unique_uuid | 18,311 | 2.2 | 68,531 |
+| parcel_events | 19,689 | 1.9 | 80,701 |
+| customer_parcels | 17,988 | 2.2 | 74,638 |
+| customer_events | 8,896 | 4.0 | 48,014 |
+| newest_events | 15,211 | 2.7 | 81,074 |
+| newest_joined | 7,484 | 4.9 | 51,112 |
+| time_range | 17,999 | 2.1 | 60,085 |
