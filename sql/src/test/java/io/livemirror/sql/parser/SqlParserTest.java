@@ -130,6 +130,16 @@ class SqlParserTest {
                 .hasMessage("statement exceeds the nesting limit of 400 levels");
     }
 
+    /** Frames are largest in C1-compiled code, which runs only after some repetitions. */
+    @Test
+    void nestingLimitFitsTheStackInEveryCompilationTier() {
+        String sql = "SELECT " + "abs(".repeat(1_000) + "1";
+        for (int repetition = 0; repetition < 200; repetition++) {
+            assertThatThrownBy(() -> SqlParser.parseScript(sql))
+                    .hasMessage("statement exceeds the nesting limit of 400 levels");
+        }
+    }
+
     private static Statement parseStatement(String sql) {
         return SqlParser.parseScript(sql).getFirst().statement();
     }
