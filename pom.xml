@@ -25,7 +25,10 @@
     <module>storage</module>
     <module>execution</module>
     <module>sql</module>
+    <module>catalog</module>
     <module>cluster</module>
+    <module>query</module>
+    <module>connector-spi</module>
     <module>system-tables</module>
     <module>definition</module>
     <module>connector-runtime</module>

@@ -8,7 +8,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>livemirror-cluster</artifactId>
-  <description>Catalog, placement, watermarks and distributed queries</description>
+  <description>Placement, source hosting, watermarks, snapshots and backups</description>
   <dependencies>
     <dependency>
       <groupId>io.livemirror</groupId>
@@ -18,6 +18,11 @@
     <dependency>
       <groupId>io.livemirror</groupId>
       <artifactId>livemirror-execution</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.livemirror</groupId>
+      <artifactId>livemirror-catalog</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

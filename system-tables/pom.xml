@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.livemirror</groupId>
-      <artifactId>livemirror-cluster</artifactId>
+      <artifactId>livemirror-connector-spi</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

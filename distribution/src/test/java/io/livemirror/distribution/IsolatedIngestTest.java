@@ -4,11 +4,11 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.client.ClientOptions;
 import io.livemirror.client.IngestClient;
 import io.livemirror.client.SourceWriter;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import java.nio.file.Files;

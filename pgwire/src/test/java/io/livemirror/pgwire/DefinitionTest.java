@@ -2,9 +2,9 @@ package io.livemirror.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import java.io.IOException;

@@ -1,14 +1,14 @@
 package io.livemirror.pgwire;
 
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.connector.ConnectorServices;
-import io.livemirror.cluster.connector.SourceConnector;
-import io.livemirror.cluster.connector.SourceFollower;
+import io.livemirror.catalog.SourceOrigin;
 import io.livemirror.connector.runtime.schema.MappingStore;
 import io.livemirror.connector.runtime.session.ConnectorContext;
 import io.livemirror.connector.runtime.session.MirrorReader;
 import io.livemirror.connector.runtime.session.SessionRunner;
 import io.livemirror.connector.runtime.session.SourceOptions;
+import io.livemirror.connector.spi.ConnectorServices;
+import io.livemirror.connector.spi.SourceConnector;
+import io.livemirror.connector.spi.SourceFollower;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.livemirror.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;

@@ -2,7 +2,7 @@ package io.livemirror.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

@@ -2,7 +2,7 @@ package io.livemirror.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.SourceOrigin;
+import io.livemirror.catalog.SourceOrigin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

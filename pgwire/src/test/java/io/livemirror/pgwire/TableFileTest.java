@@ -2,7 +2,7 @@ package io.livemirror.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.TableFile;
+import io.livemirror.catalog.TableFile;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.MemoryObjectStore;

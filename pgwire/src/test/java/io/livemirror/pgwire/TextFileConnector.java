@@ -1,14 +1,14 @@
 package io.livemirror.pgwire;
 
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.connector.ConnectorFactory;
-import io.livemirror.cluster.connector.ConnectorServices;
-import io.livemirror.cluster.connector.ConnectorStatus;
-import io.livemirror.cluster.connector.SourceConnector;
-import io.livemirror.cluster.connector.SourceFollower;
+import io.livemirror.catalog.SourceOrigin;
 import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.spi.ConnectorFactory;
+import io.livemirror.connector.spi.ConnectorServices;
+import io.livemirror.connector.spi.ConnectorStatus;
+import io.livemirror.connector.spi.SourceConnector;
+import io.livemirror.connector.spi.SourceFollower;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;

@@ -1,10 +1,10 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.ViewDefinition;
-import io.livemirror.cluster.query.SnapshotOptions;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.ViewDefinition;
+import io.livemirror.cluster.snapshot.SnapshotOptions;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;

@@ -1,7 +1,7 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SecondaryIndex;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SecondaryIndex;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.storage.IndexProgress;

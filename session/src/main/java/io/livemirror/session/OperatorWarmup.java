@@ -1,11 +1,9 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.query.QueryRequest;
-import io.livemirror.cluster.query.QueryResult;
-import io.livemirror.cluster.query.SnapshotOptions;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.cluster.snapshot.SnapshotOptions;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -17,6 +15,8 @@ import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.TableSample;
+import io.livemirror.query.QueryRequest;
+import io.livemirror.query.QueryResult;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.planner.CachingQueryPlanner;
 import io.livemirror.sql.relation.RelationLookup;

@@ -1,8 +1,8 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.ddl.ReferenceSources;
 import io.livemirror.definition.ddl.RowChange;

@@ -1,10 +1,10 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.query.QueryGateway;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.query.QueryGateway;
 import io.livemirror.sql.relation.RowSample;
 import io.livemirror.sql.relation.SampleSource;
 import io.livemirror.system.ClusterStatistics;

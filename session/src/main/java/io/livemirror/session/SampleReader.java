@@ -1,10 +1,7 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.query.QueryGateway;
-import io.livemirror.cluster.query.QueryRequest;
-import io.livemirror.cluster.query.QueryResult;
-import io.livemirror.cluster.query.SnapshotOptions;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.cluster.snapshot.SnapshotOptions;
 import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -17,6 +14,9 @@ import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.TableSample;
+import io.livemirror.query.QueryGateway;
+import io.livemirror.query.QueryRequest;
+import io.livemirror.query.QueryResult;
 import io.livemirror.sql.relation.RowSample;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.query.QueryResult;
+import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.scheduler.QueryUsage;
+import io.livemirror.query.QueryResult;
 import io.livemirror.system.SessionStatus;
 import org.jspecify.annotations.Nullable;
 

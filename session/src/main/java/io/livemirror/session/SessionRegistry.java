@@ -1,6 +1,6 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;

@@ -1,8 +1,8 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.query.SnapshotOptions;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.SnapshotOptions;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.sql.relation.RelationRead;

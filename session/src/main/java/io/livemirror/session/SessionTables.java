@@ -1,10 +1,10 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.TableFile;
-import io.livemirror.cluster.catalog.Workspaces;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.TableFile;
+import io.livemirror.catalog.Workspaces;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.cluster.workspace.FileLease;
 import io.livemirror.cluster.workspace.MergePolicy;
 import io.livemirror.cluster.workspace.TableFileWriter;

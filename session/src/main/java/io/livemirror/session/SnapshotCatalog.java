@@ -1,11 +1,11 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.NamedSnapshot;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.NamedSnapshot;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.Privileges;

@@ -1,13 +1,13 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.NamedSnapshot;
-import io.livemirror.cluster.query.TransactionSnapshot;
+import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.definition.relation.Constants;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.expression.Literal;
+import io.livemirror.query.TransactionSnapshot;
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.binder.ConstantBinder;

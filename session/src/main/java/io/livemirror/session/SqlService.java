@@ -1,9 +1,9 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogPropagator;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogPropagator;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.ddl.SourceFinisher;

@@ -1,10 +1,10 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.Grant.Privilege;
-import io.livemirror.cluster.catalog.RoleRights;
-import io.livemirror.cluster.catalog.TableFile;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.Grant.Privilege;
+import io.livemirror.catalog.RoleRights;
+import io.livemirror.catalog.TableFile;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.cluster.workspace.RowIdColumn;
 import io.livemirror.cluster.workspace.TableFileWriter;
 import io.livemirror.core.batch.BatchBuilder;

@@ -1,12 +1,12 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.query.TransactionSnapshot;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Settings;
+import io.livemirror.query.TransactionSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.TableFile;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.TableFile;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;

@@ -1,11 +1,11 @@
 package io.livemirror.session;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.erasure.Erasure;
-import io.livemirror.cluster.query.TransactionSnapshot;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.Privileges;
+import io.livemirror.query.TransactionSnapshot;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.relation.Relation;

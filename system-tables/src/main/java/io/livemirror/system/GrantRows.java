@@ -1,10 +1,10 @@
 package io.livemirror.system;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.sql.pgcatalog.VirtualRow;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.livemirror.system;
 
-import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.sql.pgcatalog.VirtualRelation;

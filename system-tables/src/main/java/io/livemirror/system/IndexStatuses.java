@@ -1,9 +1,9 @@
 package io.livemirror.system;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.SecondaryIndex;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.SecondaryIndex;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.sql.pgcatalog.VirtualRow;
 import io.livemirror.storage.IndexProgress;

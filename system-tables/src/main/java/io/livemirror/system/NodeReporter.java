@@ -1,6 +1,6 @@
 package io.livemirror.system;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.core.memory.ResidentMemory;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.system.StatusMessage.NodeHealth;

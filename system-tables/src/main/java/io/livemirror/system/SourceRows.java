@@ -1,18 +1,18 @@
 package io.livemirror.system;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.HiddenColumns;
-import io.livemirror.cluster.catalog.OmittedTables;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.connector.ConnectorStatus;
-import io.livemirror.cluster.query.BindingChecker;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.HiddenColumns;
+import io.livemirror.catalog.OmittedTables;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.connector.spi.ConnectorStatus;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.query.BindingChecker;
 import io.livemirror.sql.pgcatalog.VirtualRow;
 import io.livemirror.storage.TableState;
 import io.livemirror.storage.TableStatistics;

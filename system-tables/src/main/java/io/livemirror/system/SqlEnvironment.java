@@ -1,15 +1,15 @@
 package io.livemirror.system;
 
-import io.livemirror.cluster.catalog.CatalogPropagator;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.connector.ConnectorHost;
+import io.livemirror.catalog.CatalogPropagator;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.erasure.ErasureService;
-import io.livemirror.cluster.query.QueryGateway;
 import io.livemirror.cluster.snapshot.OpenSnapshots;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.workspace.TableFileStore;
+import io.livemirror.connector.spi.ConnectorHost;
 import io.livemirror.core.time.Clock;
 import io.livemirror.protocol.transport.Transport;
+import io.livemirror.query.QueryGateway;
 
 /**
  * The components of a node that SQL sessions use.

@@ -1,8 +1,8 @@
 package io.livemirror.system;
 
-import io.livemirror.cluster.catalog.SecondaryIndex;
-import io.livemirror.cluster.connector.ConnectorStatus;
+import io.livemirror.catalog.SecondaryIndex;
 import io.livemirror.cluster.source.pin.PinStatus;
+import io.livemirror.connector.spi.ConnectorStatus;
 import io.livemirror.storage.IndexProgress;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.memory.MemoryUsage;

@@ -1,9 +1,9 @@
 package io.livemirror.system;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.vector.Batch;

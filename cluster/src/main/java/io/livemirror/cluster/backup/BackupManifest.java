@@ -1,6 +1,6 @@
 package io.livemirror.cluster.backup;
 
-import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.catalog.CatalogStore;
 import io.livemirror.cluster.snapshot.SnapshotObjects;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,9 +1,9 @@
 package io.livemirror.cluster.backup;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.CatalogStore;
-import io.livemirror.cluster.catalog.NamedSnapshot;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.CatalogStore;
+import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.snapshot.SnapshotObjects;
 import io.livemirror.cluster.source.CheckpointReport;

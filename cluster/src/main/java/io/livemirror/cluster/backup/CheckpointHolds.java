@@ -2,7 +2,7 @@ package io.livemirror.cluster.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

@@ -1,9 +1,9 @@
 package io.livemirror.cluster.backup;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;

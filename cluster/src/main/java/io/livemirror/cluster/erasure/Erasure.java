@@ -1,9 +1,9 @@
 package io.livemirror.cluster.erasure;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NamedSnapshot;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NamedSnapshot;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;

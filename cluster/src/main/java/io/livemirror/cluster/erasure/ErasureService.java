@@ -1,6 +1,6 @@
 package io.livemirror.cluster.erasure;
 
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.objectstore.ObjectStore;

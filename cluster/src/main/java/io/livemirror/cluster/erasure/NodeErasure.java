@@ -1,7 +1,7 @@
 package io.livemirror.cluster.erasure;
 
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.host.MemberReport;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.host.SourceNode;

@@ -1,8 +1,8 @@
 package io.livemirror.cluster.identity;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.ClusterIdentity.NodeDisk;
+import io.livemirror.catalog.NodeDefinition;
 
 /**
  * What a starting node knows about itself.

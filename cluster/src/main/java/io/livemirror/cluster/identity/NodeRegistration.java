@@ -1,14 +1,14 @@
 package io.livemirror.cluster.identity;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.CatalogEnvironment;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.CatalogStore;
-import io.livemirror.cluster.catalog.ClusterIdentity;
-import io.livemirror.cluster.catalog.ClusterIdentity.NodeDisk;
-import io.livemirror.cluster.catalog.Majorities;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.CatalogEnvironment;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.CatalogStore;
+import io.livemirror.catalog.ClusterIdentity;
+import io.livemirror.catalog.ClusterIdentity.NodeDisk;
+import io.livemirror.catalog.Majorities;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;

@@ -2,7 +2,7 @@ package io.livemirror.cluster.identity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.livemirror.cluster.catalog.CatalogEnvironment;
+import io.livemirror.catalog.CatalogEnvironment;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.objectstore.ObjectStore;

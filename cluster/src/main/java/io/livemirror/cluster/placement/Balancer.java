@@ -1,10 +1,10 @@
 package io.livemirror.cluster.placement;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.FeatureRange;

@@ -1,11 +1,11 @@
 package io.livemirror.cluster.placement;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.PlacementLoads;
-import io.livemirror.cluster.catalog.PlacementLoads.Role;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.PlacementLoads;
+import io.livemirror.catalog.PlacementLoads.Role;
+import io.livemirror.catalog.SourceDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package io.livemirror.cluster.placement;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.NodeDefinition;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

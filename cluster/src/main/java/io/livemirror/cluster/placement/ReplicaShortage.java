@@ -1,8 +1,8 @@
 package io.livemirror.cluster.placement;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.SourceDefinition;
 import java.util.List;
 
 /** Finds the sources that would not survive the loss of one node, because the balancer has not placed their replicas yet. */

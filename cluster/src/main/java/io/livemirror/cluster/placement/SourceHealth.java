@@ -1,8 +1,8 @@
 package io.livemirror.cluster.placement;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
 import java.util.HashMap;
 import java.util.HashSet;

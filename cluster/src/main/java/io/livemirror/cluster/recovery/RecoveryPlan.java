@@ -1,7 +1,7 @@
 package io.livemirror.cluster.recovery;
 
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.CommitPosition;
 import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;

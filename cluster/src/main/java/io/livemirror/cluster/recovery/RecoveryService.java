@@ -1,7 +1,7 @@
 package io.livemirror.cluster.recovery;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.host.MemberReport;
 import io.livemirror.cluster.source.host.SourceHost;

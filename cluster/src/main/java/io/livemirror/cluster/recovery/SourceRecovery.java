@@ -1,11 +1,11 @@
 package io.livemirror.cluster.recovery;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.InitialPlacement;
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.InitialPlacement;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.host.MemberReport;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;

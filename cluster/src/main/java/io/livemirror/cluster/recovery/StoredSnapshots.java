@@ -1,6 +1,6 @@
 package io.livemirror.cluster.recovery;
 
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.cluster.source.entry.SourceState;

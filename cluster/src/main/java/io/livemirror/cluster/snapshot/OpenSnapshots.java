@@ -1,9 +1,8 @@
 package io.livemirror.cluster.snapshot;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NamedSnapshot;
-import io.livemirror.cluster.query.NamedSnapshotPins;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.cluster.source.pin.PinResult;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;

@@ -1,13 +1,11 @@
 package io.livemirror.cluster.snapshot;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NamedSnapshot;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.Workspaces;
-import io.livemirror.cluster.query.SnapshotOptions;
-import io.livemirror.cluster.query.SnapshotRules;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NamedSnapshot;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.Workspaces;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;

@@ -1,7 +1,7 @@
 package io.livemirror.cluster.snapshot;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogStore;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.livemirror.cluster.snapshot;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NamedSnapshot;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.pin.SnapshotLease;
 import io.livemirror.core.time.Clock;

@@ -1,4 +1,4 @@
-/** Named snapshots: held checkpoints of all sources, with the definitions that describe them. */
+/** The choice of a query's snapshot, and named snapshots: held checkpoints of all sources with their definitions. */
 @NullMarked
 package io.livemirror.cluster.snapshot;
 

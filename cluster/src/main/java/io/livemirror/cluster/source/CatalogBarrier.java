@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

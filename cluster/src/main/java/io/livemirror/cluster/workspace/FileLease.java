@@ -1,6 +1,6 @@
 package io.livemirror.cluster.workspace;
 
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.WritableTable;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;

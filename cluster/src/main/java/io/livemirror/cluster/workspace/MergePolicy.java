@@ -1,6 +1,6 @@
 package io.livemirror.cluster.workspace;
 
-import io.livemirror.cluster.catalog.TableFile;
+import io.livemirror.catalog.TableFile;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -1,6 +1,6 @@
 package io.livemirror.cluster.workspace;
 
-import io.livemirror.cluster.catalog.TableFile;
+import io.livemirror.catalog.TableFile;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.error.LivemirrorException;

@@ -1,8 +1,8 @@
 package io.livemirror.cluster.workspace;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.TableFile;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.TableFile;
 import io.livemirror.cluster.recovery.PeerCalls;
 import java.io.IOException;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package io.livemirror.cluster.workspace;
 
-import io.livemirror.cluster.catalog.TableFile;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.TableFile;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.ColumnAdapter;
 import io.livemirror.core.encoding.ColumnStatistics;

@@ -1,6 +1,6 @@
 package io.livemirror.cluster.workspace;
 
-import io.livemirror.cluster.catalog.TableFile;
+import io.livemirror.catalog.TableFile;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;

@@ -3,12 +3,12 @@ package io.livemirror.cluster.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.entry.Epoch;

@@ -3,9 +3,9 @@ package io.livemirror.cluster.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;

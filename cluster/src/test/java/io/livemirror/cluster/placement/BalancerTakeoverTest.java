@@ -2,8 +2,8 @@ package io.livemirror.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.protocol.transport.FeatureRange;

@@ -2,13 +2,13 @@ package io.livemirror.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.PlacementLoads;
-import io.livemirror.cluster.catalog.PlacementLoads.Role;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.PlacementLoads;
+import io.livemirror.catalog.PlacementLoads.Role;
+import io.livemirror.catalog.SourceDefinition;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

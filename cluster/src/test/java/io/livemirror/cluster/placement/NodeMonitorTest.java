@@ -2,9 +2,9 @@ package io.livemirror.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.NodeDefinition;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -2,9 +2,9 @@ package io.livemirror.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.protocol.transport.Transport;

@@ -3,8 +3,8 @@ package io.livemirror.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.host.MemberReport;
 import java.io.IOException;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.livemirror.connector.kafka;
 
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.connector.ConnectorFactory;
-import io.livemirror.cluster.connector.ConnectorServices;
+import io.livemirror.catalog.SourceOrigin;
 import io.livemirror.connector.runtime.RuntimeConnector;
 import io.livemirror.connector.runtime.schema.MappingStore;
 import io.livemirror.connector.runtime.session.SourceDatabase;
+import io.livemirror.connector.spi.ConnectorFactory;
+import io.livemirror.connector.spi.ConnectorServices;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
 import java.util.Map;

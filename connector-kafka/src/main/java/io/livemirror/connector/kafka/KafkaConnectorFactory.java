@@ -1,8 +1,8 @@
 package io.livemirror.connector.kafka;
 
-import io.livemirror.cluster.connector.ConnectorFactory;
-import io.livemirror.cluster.connector.ConnectorServices;
-import io.livemirror.cluster.connector.SourceConnector;
+import io.livemirror.connector.spi.ConnectorFactory;
+import io.livemirror.connector.spi.ConnectorServices;
+import io.livemirror.connector.spi.SourceConnector;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.sql.Connection;

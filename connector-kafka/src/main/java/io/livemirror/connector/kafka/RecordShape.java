@@ -1,7 +1,7 @@
 package io.livemirror.connector.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.livemirror.cluster.catalog.BindingRegistry;
+import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package io.livemirror.connector.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.catalog.TableBinding;
 import io.livemirror.connector.runtime.session.ConnectorContext;
 import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;

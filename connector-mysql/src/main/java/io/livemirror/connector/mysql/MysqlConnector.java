@@ -1,7 +1,6 @@
 package io.livemirror.connector.mysql;
 
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.connector.ConnectorServices;
+import io.livemirror.catalog.SourceOrigin;
 import io.livemirror.connector.mysql.client.MysqlConnection;
 import io.livemirror.connector.mysql.client.MysqlServer;
 import io.livemirror.connector.mysql.client.MysqlUrl;
@@ -9,6 +8,7 @@ import io.livemirror.connector.mysql.session.MysqlDatabase;
 import io.livemirror.connector.runtime.RuntimeConnector;
 import io.livemirror.connector.runtime.schema.MappingStore;
 import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.spi.ConnectorServices;
 import io.livemirror.core.schema.TableSchema;
 import java.sql.SQLException;
 import java.util.List;

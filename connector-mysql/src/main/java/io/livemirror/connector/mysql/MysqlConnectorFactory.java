@@ -1,8 +1,5 @@
 package io.livemirror.connector.mysql;
 
-import io.livemirror.cluster.connector.ConnectorFactory;
-import io.livemirror.cluster.connector.ConnectorServices;
-import io.livemirror.cluster.connector.SourceConnector;
 import io.livemirror.connector.mysql.client.MysqlConnection;
 import io.livemirror.connector.mysql.client.MysqlServer;
 import io.livemirror.connector.mysql.client.MysqlUrl;
@@ -10,6 +7,9 @@ import io.livemirror.connector.mysql.client.ServerRequirements;
 import io.livemirror.connector.mysql.schema.DatabaseSchema;
 import io.livemirror.connector.mysql.schema.SchemaReader;
 import io.livemirror.connector.runtime.compare.TableComparer;
+import io.livemirror.connector.spi.ConnectorFactory;
+import io.livemirror.connector.spi.ConnectorServices;
+import io.livemirror.connector.spi.SourceConnector;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

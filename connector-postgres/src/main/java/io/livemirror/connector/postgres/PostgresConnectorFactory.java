@@ -1,9 +1,6 @@
 package io.livemirror.connector.postgres;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.connector.ConnectorFactory;
-import io.livemirror.cluster.connector.ConnectorServices;
-import io.livemirror.cluster.connector.SourceConnector;
+import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.connector.postgres.session.PostgresSourceOptions;
 import io.livemirror.connector.postgres.source.LockWatchdog;
 import io.livemirror.connector.postgres.source.Publication;
@@ -14,6 +11,9 @@ import io.livemirror.connector.postgres.source.SourceServer;
 import io.livemirror.connector.postgres.source.UnpublishedTables;
 import io.livemirror.connector.runtime.compare.TableComparer;
 import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.spi.ConnectorFactory;
+import io.livemirror.connector.spi.ConnectorServices;
+import io.livemirror.connector.spi.SourceConnector;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.definition.ddl.SourceStatements;
 import java.sql.Connection;

@@ -1,10 +1,7 @@
 package io.livemirror.connector.runtime;
 
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.connector.ConnectorServices;
-import io.livemirror.cluster.connector.SourceConnector;
-import io.livemirror.cluster.connector.SourceFollower;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceOrigin;
 import io.livemirror.connector.runtime.schema.MappingState;
 import io.livemirror.connector.runtime.schema.MappingStore;
 import io.livemirror.connector.runtime.session.ConnectorContext;
@@ -12,6 +9,9 @@ import io.livemirror.connector.runtime.session.MirrorReader;
 import io.livemirror.connector.runtime.session.SessionRunner;
 import io.livemirror.connector.runtime.session.SourceDatabase;
 import io.livemirror.connector.runtime.session.SourceOptions;
+import io.livemirror.connector.spi.ConnectorServices;
+import io.livemirror.connector.spi.SourceConnector;
+import io.livemirror.connector.spi.SourceFollower;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
 import java.util.Set;
 import java.util.function.Consumer;
 

@@ -1,8 +1,8 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.AccessControl;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.catalog.AccessControl;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.SearchPath;

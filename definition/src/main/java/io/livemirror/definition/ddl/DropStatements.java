@@ -1,12 +1,12 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.ViewDefinition;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.ViewDefinition;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.SearchPath;

@@ -1,11 +1,11 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import java.util.Objects;

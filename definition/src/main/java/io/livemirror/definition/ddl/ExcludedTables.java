@@ -1,13 +1,13 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.OmittedTables;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.OmittedTables;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceOrigin;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceOptions;

@@ -1,9 +1,9 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.AccessControl;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.RoleRights;
+import io.livemirror.catalog.AccessControl;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.RoleRights;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.ScramVerifier;

@@ -1,13 +1,13 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.Namespace;
-import io.livemirror.cluster.catalog.RoleRights;
-import io.livemirror.cluster.catalog.TableFile;
-import io.livemirror.cluster.catalog.Workspaces;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.Namespace;
+import io.livemirror.catalog.RoleRights;
+import io.livemirror.catalog.TableFile;
+import io.livemirror.catalog.Workspaces;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;

@@ -1,7 +1,7 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.NamedSnapshot;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;

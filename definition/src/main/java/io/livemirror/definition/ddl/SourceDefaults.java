@@ -1,8 +1,8 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.core.schema.ColumnSchema;
 import java.util.List;
 

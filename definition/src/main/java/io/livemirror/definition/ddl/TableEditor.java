@@ -1,7 +1,7 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;

@@ -1,10 +1,10 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.RowSecurity;
-import io.livemirror.cluster.catalog.ViewDefinition;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.RowSecurity;
+import io.livemirror.catalog.ViewDefinition;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;

@@ -1,9 +1,9 @@
 package io.livemirror.definition.relation;
 
-import io.livemirror.cluster.catalog.AccessControl;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.catalog.AccessControl;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.sql.pgcatalog.AccessList;
 import io.livemirror.sql.pgcatalog.DatabaseMetadata;

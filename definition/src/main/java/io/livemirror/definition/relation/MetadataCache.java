@@ -1,13 +1,13 @@
 package io.livemirror.definition.relation;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.HiddenColumns;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.RowSecurity;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.ViewDefinition;
-import io.livemirror.cluster.catalog.Workspaces;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.HiddenColumns;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.RowSecurity;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.ViewDefinition;
+import io.livemirror.catalog.Workspaces;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;

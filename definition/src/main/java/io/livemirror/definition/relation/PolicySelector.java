@@ -1,11 +1,11 @@
 package io.livemirror.definition.relation;
 
-import io.livemirror.cluster.catalog.AccessControl;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.RoleRights;
-import io.livemirror.cluster.catalog.RowSecurity;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.AccessControl;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.RoleRights;
+import io.livemirror.catalog.RowSecurity;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.sql.relation.Relation;
 import java.util.List;
 import java.util.Objects;

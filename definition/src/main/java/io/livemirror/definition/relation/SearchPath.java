@@ -1,12 +1,12 @@
 package io.livemirror.definition.relation;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.HiddenColumns;
-import io.livemirror.cluster.catalog.Namespace;
-import io.livemirror.cluster.catalog.RoleRights;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.ViewDefinition;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.HiddenColumns;
+import io.livemirror.catalog.Namespace;
+import io.livemirror.catalog.RoleRights;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.ViewDefinition;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.sql.pgcatalog.PgCatalog;
 import io.livemirror.sql.pgcatalog.VirtualRelation;
 import io.livemirror.sql.relation.Relation;

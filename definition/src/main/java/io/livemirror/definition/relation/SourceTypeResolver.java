@@ -1,6 +1,6 @@
 package io.livemirror.definition.relation;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.RenamedLabel;
 import io.livemirror.core.schema.RenamedType;

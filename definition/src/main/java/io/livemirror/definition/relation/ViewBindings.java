@@ -1,13 +1,13 @@
 package io.livemirror.definition.relation;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.HiddenColumns;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
-import io.livemirror.cluster.catalog.ViewDefinition;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.HiddenColumns;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
+import io.livemirror.catalog.ViewDefinition;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;

@@ -1,13 +1,13 @@
 package io.livemirror.definition.security;
 
-import io.livemirror.cluster.catalog.AccessControl;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.Namespace;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.RoleRights;
-import io.livemirror.cluster.catalog.RowSecurity;
-import io.livemirror.cluster.catalog.WritableTable;
+import io.livemirror.catalog.AccessControl;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.Namespace;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.RoleRights;
+import io.livemirror.catalog.RowSecurity;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;

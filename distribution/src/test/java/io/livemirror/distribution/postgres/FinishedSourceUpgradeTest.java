@@ -3,8 +3,8 @@ package io.livemirror.distribution.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.core.type.DataType;
 import io.livemirror.definition.ddl.TableEditor;
 import io.livemirror.distribution.fixture.Sql;

@@ -1,9 +1,9 @@
 package io.livemirror.server.backup;
 
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogStore;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.backup.BackupManifest;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogStore;
-import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.core.error.LivemirrorException;

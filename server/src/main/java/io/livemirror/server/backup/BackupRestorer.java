@@ -2,14 +2,14 @@ package io.livemirror.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.CatalogStore;
+import io.livemirror.catalog.ClusterIdentity;
+import io.livemirror.catalog.NamedSnapshot;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.cluster.backup.BackupManifest;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.CatalogStore;
-import io.livemirror.cluster.catalog.ClusterIdentity;
-import io.livemirror.cluster.catalog.NamedSnapshot;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
 import io.livemirror.cluster.recovery.StoredSnapshots;
 import io.livemirror.cluster.snapshot.SnapshotObjects;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;

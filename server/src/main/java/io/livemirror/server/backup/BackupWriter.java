@@ -1,8 +1,8 @@
 package io.livemirror.server.backup;
 
+import io.livemirror.catalog.CatalogStore;
 import io.livemirror.cluster.backup.BackupManifest;
 import io.livemirror.cluster.backup.BackupProgress;
-import io.livemirror.cluster.catalog.CatalogStore;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.server.http.AdministrationClient;

@@ -1,7 +1,7 @@
 package io.livemirror.server.backup;
 
+import io.livemirror.catalog.TableFile;
 import io.livemirror.cluster.backup.BackupService;
-import io.livemirror.cluster.catalog.TableFile;
 import io.livemirror.core.file.CheckedFile;
 import io.livemirror.core.file.DataFile;
 import io.livemirror.core.io.ReadableFile;

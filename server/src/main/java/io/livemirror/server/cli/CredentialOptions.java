@@ -1,6 +1,6 @@
 package io.livemirror.server.cli;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.server.security.Credentials;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

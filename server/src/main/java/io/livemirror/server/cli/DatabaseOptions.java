@@ -1,6 +1,6 @@
 package io.livemirror.server.cli;
 
-import io.livemirror.cluster.connector.ConnectorFactory;
+import io.livemirror.connector.spi.ConnectorFactory;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.livemirror.server.cli;
 
 import io.livemirror.client.IngestClient;
-import io.livemirror.cluster.connector.ConnectorFactory.CheckReport;
+import io.livemirror.connector.spi.ConnectorFactory.CheckReport;
 import io.livemirror.server.load.CsvOptions;
 import io.livemirror.server.load.FileLoader;
 import java.nio.file.Path;

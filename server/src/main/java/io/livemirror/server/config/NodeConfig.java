@@ -3,7 +3,7 @@ package io.livemirror.server.config;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;

@@ -4,11 +4,11 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.backup.BackupService;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
 import io.livemirror.cluster.identity.NodeReplacement;
 import io.livemirror.cluster.identity.StoreAdoption;
 import io.livemirror.cluster.recovery.RecoveryRequest;

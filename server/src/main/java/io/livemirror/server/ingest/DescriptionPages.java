@@ -1,6 +1,6 @@
 package io.livemirror.server.ingest;
 
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.protocol.ingest.IngestMessage.Description;

@@ -1,6 +1,6 @@
 package io.livemirror.server.ingest;
 
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.protocol.ingest.IngestCodec;

@@ -1,6 +1,6 @@
 package io.livemirror.server.node;
 
-import io.livemirror.cluster.catalog.CatalogStore;
+import io.livemirror.catalog.CatalogStore;
 import io.livemirror.cluster.identity.StoreLocation;
 import io.livemirror.objectstore.S3Settings;
 import io.livemirror.server.config.NodeConfig;

@@ -1,9 +1,8 @@
 package io.livemirror.server.node;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.query.QueryService;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.LagStage;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.host.SourceHost;
@@ -13,6 +12,7 @@ import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.WriteCounters;
 import io.livemirror.objectstore.S3RequestCounter;
+import io.livemirror.query.QueryService;
 import io.livemirror.session.QueryMetrics;
 import io.livemirror.session.SqlService;
 import io.livemirror.storage.StorageEngine;

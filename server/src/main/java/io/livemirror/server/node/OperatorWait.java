@@ -1,6 +1,6 @@
 package io.livemirror.server.node;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.server.http.HttpListener;
 import io.livemirror.server.http.WaitingRoutes;

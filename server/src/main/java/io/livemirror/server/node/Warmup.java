@@ -1,7 +1,7 @@
 package io.livemirror.server.node;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.RoleDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.core.encoding.KernelWarmup;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;

@@ -2,9 +2,9 @@ package io.livemirror.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.livemirror.catalog.Catalog;
 import io.livemirror.client.ClientOptions;
 import io.livemirror.client.ServerAddresses;
-import io.livemirror.cluster.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.netty.handler.ssl.JdkSslContext;

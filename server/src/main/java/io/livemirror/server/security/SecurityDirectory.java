@@ -2,7 +2,7 @@ package io.livemirror.server.security;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.netty.handler.ssl.ClientAuth;

@@ -3,11 +3,11 @@ package io.livemirror.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.CatalogStore;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.cluster.backup.BackupManifest;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.CatalogStore;
-import io.livemirror.cluster.catalog.NodeDefinition;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.core.file.ObjectEnvelope;

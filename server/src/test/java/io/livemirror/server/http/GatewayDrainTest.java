@@ -2,8 +2,8 @@ package io.livemirror.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.cluster.recovery.RecoveryMembers;
 import io.livemirror.cluster.recovery.SourceRecovery;
 import io.livemirror.objectstore.MemoryObjectStore;

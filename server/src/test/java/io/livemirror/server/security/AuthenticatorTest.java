@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.ongres.scram.client.ScramClient;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.definition.security.ScramExchange;
 import io.livemirror.definition.security.ScramVerifier;
 import io.livemirror.objectstore.MemoryObjectStore;

@@ -1,6 +1,6 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.storage.SourceStore;
 import java.util.ArrayDeque;

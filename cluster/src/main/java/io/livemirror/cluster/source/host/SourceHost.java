@@ -1,6 +1,6 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestService;

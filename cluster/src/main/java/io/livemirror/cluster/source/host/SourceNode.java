@@ -1,9 +1,9 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.CommitPosition;
 import io.livemirror.cluster.source.IngestListener;

@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;

@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceState;

@@ -1,8 +1,8 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.cluster.source.entry.Epoch;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;

@@ -1,6 +1,6 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;

@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.SenderLink;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.core.time.ChangeStage;

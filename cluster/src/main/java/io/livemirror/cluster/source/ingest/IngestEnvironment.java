@@ -1,6 +1,6 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.log.raft.SharedWindow;

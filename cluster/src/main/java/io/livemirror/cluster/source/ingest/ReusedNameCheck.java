@@ -1,11 +1,11 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.NameReuse;
-import io.livemirror.cluster.catalog.ReusedNames;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.NameReuse;
+import io.livemirror.catalog.ReusedNames;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;

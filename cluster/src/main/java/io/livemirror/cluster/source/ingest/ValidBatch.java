@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.ingest;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.NameReuse;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.NameReuse;
 import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.protocol.change.WrittenTable;

@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.object;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.pin.SnapshotLease;
 import io.livemirror.cluster.source.replay.ReplayEnvironment;
 import io.livemirror.cluster.source.replay.ReplaySession;

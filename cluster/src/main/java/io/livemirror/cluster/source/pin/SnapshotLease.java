@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.pin;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.log.wal.Fields;
 import io.livemirror.storage.TableSet;
 import java.nio.ByteBuffer;

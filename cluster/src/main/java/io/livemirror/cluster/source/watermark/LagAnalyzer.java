@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.watermark;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.LagStage;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;

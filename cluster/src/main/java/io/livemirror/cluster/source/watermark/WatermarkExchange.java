@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.watermark;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogExchange;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogExchange;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.log.wal.LogEntry;

@@ -2,7 +2,7 @@ package io.livemirror.cluster.source.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;

@@ -2,7 +2,7 @@ package io.livemirror.cluster.source.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.core.time.Clock;

@@ -1,6 +1,6 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.core.error.LivemirrorException;

@@ -1,8 +1,8 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogStore;
-import io.livemirror.cluster.catalog.ClusterIdentity;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogStore;
+import io.livemirror.catalog.ClusterIdentity;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

@@ -1,10 +1,10 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEnvironment;
-import io.livemirror.cluster.catalog.CatalogPropagator;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEnvironment;
+import io.livemirror.catalog.CatalogPropagator;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.cluster.identity.NodeIdentity;
 import io.livemirror.cluster.identity.NodeRegistration;
 import io.livemirror.cluster.identity.StoreAdoption;

@@ -2,12 +2,12 @@ package io.livemirror.cluster.source.simulation;
 
 import static io.livemirror.cluster.source.simulation.Scheduler.SECOND;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.CatalogExchange;
-import io.livemirror.cluster.catalog.ClusterIdentity;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.CatalogExchange;
+import io.livemirror.catalog.ClusterIdentity;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.simulation.CatalogProcess.PortState;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.objectstore.MemoryObjectStore;

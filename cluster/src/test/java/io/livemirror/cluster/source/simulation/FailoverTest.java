@@ -2,7 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.NodeDefinition;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.TargetMembership;
 import io.livemirror.protocol.ingest.StreamMessage;

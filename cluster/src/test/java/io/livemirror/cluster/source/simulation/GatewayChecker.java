@@ -1,9 +1,9 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.query.SnapshotOptions;
-import io.livemirror.cluster.query.SnapshotRules;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.SnapshotOptions;
+import io.livemirror.cluster.snapshot.SnapshotRules;
 import io.livemirror.cluster.source.CatalogBarrier;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.host.SourceNode;

@@ -2,8 +2,8 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.catalog.SourceOrigin;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;

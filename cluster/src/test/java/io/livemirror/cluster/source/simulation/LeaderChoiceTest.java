@@ -2,8 +2,8 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.SourceDefinition;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;

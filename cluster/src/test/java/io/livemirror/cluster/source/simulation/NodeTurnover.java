@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.SourceDefinition;
 import java.util.List;
 
 /** Runs the balancer while nodes are added, drained, restarted and lost for good, often in the middle of a move. */

@@ -1,8 +1,8 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;

@@ -2,7 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.cluster.source.pin.SnapshotLease;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.Placement;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.Placement;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.cluster.source.host.SourceHostOptions;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;

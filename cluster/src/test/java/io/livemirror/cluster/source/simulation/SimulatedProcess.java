@@ -1,7 +1,7 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.cluster.catalog.CatalogExchange;
-import io.livemirror.cluster.catalog.CatalogService;
+import io.livemirror.catalog.CatalogExchange;
+import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
 import io.livemirror.cluster.source.host.SourceNode;

@@ -3,7 +3,7 @@ package io.livemirror.cluster.source.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.livemirror.cluster.catalog.Placement;
+import io.livemirror.catalog.Placement;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.storage.object.ObjectName;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.query.SnapshotOptions;
-import io.livemirror.cluster.query.SnapshotRules;
+import io.livemirror.cluster.snapshot.SnapshotOptions;
+import io.livemirror.cluster.snapshot.SnapshotRules;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.core.error.SqlState;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.livemirror.connector.mysql.session;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
+import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.connector.mysql.binlog.BinlogReader;
 import io.livemirror.connector.mysql.schema.DatabaseSchema;
 import io.livemirror.connector.mysql.schema.MysqlTable;

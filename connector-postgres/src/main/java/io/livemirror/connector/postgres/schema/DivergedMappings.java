@@ -1,7 +1,7 @@
 package io.livemirror.connector.postgres.schema;
 
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.XidSnapshot;

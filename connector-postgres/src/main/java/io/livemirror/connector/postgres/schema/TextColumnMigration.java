@@ -1,8 +1,8 @@
 package io.livemirror.connector.postgres.schema;
 
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.connector.runtime.schema.MappingState;
 import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.table.PublishedColumn;

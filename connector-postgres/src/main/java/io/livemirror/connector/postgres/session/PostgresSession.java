@@ -1,7 +1,7 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.connector.postgres.schema.TextColumnMigration;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.ReplicationStream;

@@ -1,6 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.cluster.catalog.Catalog;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.DivergedMappings;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;

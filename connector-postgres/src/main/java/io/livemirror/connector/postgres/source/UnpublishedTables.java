@@ -1,6 +1,6 @@
 package io.livemirror.connector.postgres.source;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
+import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;

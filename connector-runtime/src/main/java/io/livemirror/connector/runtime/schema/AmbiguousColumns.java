@@ -1,7 +1,7 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import java.util.List;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.Grant.Privilege;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.Grant.Privilege;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.TableBinding;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

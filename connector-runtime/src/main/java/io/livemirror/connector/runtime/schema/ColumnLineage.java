@@ -1,7 +1,7 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.connector.runtime.schema.PublicationReconciler.CopyFinder;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.schema.ViewBinding.Reference;

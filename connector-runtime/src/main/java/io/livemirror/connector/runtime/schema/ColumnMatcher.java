@@ -1,7 +1,7 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.HiddenColumns;
-import io.livemirror.cluster.catalog.TableBinding;
+import io.livemirror.catalog.HiddenColumns;
+import io.livemirror.catalog.TableBinding;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.schema.ColumnSchema;

@@ -1,7 +1,7 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.DefinitionValidity;
-import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.catalog.DefinitionValidity;
+import io.livemirror.catalog.HiddenColumns;
 import io.livemirror.connector.runtime.schema.PublicationReconciler.Result;
 import io.livemirror.connector.runtime.table.NameVersions;
 import io.livemirror.connector.runtime.table.PublishedColumn;

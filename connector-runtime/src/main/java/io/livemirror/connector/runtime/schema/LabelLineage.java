@@ -1,9 +1,9 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.connector.runtime.schema.PublicationReconciler.Input;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;

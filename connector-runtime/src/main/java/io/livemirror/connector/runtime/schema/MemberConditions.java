@@ -1,6 +1,6 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.RowMask;
+import io.livemirror.catalog.RowMask;
 import io.livemirror.connector.runtime.table.NameVersions;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;

@@ -1,12 +1,12 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.ColumnReplacement;
-import io.livemirror.cluster.catalog.HiddenColumns;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.ColumnReplacement;
+import io.livemirror.catalog.HiddenColumns;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.definition.ddl.TableEditor;

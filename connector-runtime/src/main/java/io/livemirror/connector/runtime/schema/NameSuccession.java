@@ -1,11 +1,11 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.ReleasedName;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.ReleasedName;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.schema.ColumnSchema;

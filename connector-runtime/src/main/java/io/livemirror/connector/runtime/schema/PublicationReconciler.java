@@ -1,14 +1,14 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.ReleasedName;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.ReleasedName;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceOrigin;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.connector.runtime.table.PublishedTables;
 import io.livemirror.core.error.LivemirrorException;

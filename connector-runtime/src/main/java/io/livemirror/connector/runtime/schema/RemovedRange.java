@@ -1,6 +1,6 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.RowMask;
+import io.livemirror.catalog.RowMask;
 
 /**
  * A removed partition whose rows a {@link RowMask} hides until they have been deleted in the background.

@@ -1,13 +1,13 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.HiddenColumns;
-import io.livemirror.cluster.catalog.RowMask;
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.HiddenColumns;
+import io.livemirror.catalog.RowMask;
+import io.livemirror.catalog.SourceOrigin;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.connector.runtime.schema.PublicationReconciler.Input;
 import io.livemirror.connector.runtime.schema.PublicationReconciler.Result;
 import io.livemirror.connector.runtime.schema.TableMapping.Layout;

@@ -1,13 +1,13 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.catalog.TableOrigin;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceOrigin;
+import io.livemirror.catalog.TableOrigin;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.core.schema.TableSchema;
 import java.util.Map;
 

@@ -1,8 +1,8 @@
 package io.livemirror.connector.runtime.schema;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.core.schema.RenamedType;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.EnumType;

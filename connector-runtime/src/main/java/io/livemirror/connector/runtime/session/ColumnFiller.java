@@ -1,6 +1,6 @@
 package io.livemirror.connector.runtime.session;
 
-import io.livemirror.cluster.catalog.TableDefinition;
+import io.livemirror.catalog.TableDefinition;
 import io.livemirror.connector.runtime.schema.ColumnFill;
 import io.livemirror.connector.runtime.schema.Purge;
 import io.livemirror.core.batch.BatchBuilder;

@@ -1,8 +1,8 @@
 package io.livemirror.connector.runtime.session;
 
-import io.livemirror.cluster.catalog.CatalogService;
-import io.livemirror.cluster.catalog.SourceDefinition;
-import io.livemirror.cluster.catalog.SourceOrigin;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceOrigin;
 import io.livemirror.cluster.source.IngestService;
 import io.livemirror.connector.runtime.schema.MappingStore;
 import io.livemirror.core.error.LivemirrorException;

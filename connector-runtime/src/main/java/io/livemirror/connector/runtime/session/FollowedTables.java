@@ -1,10 +1,10 @@
 package io.livemirror.connector.runtime.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.runtime.read.ChangeDecoder;
 import io.livemirror.connector.runtime.schema.AffectedTables;

@@ -1,11 +1,11 @@
 package io.livemirror.connector.runtime.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.RowMask;
-import io.livemirror.cluster.catalog.TableBinding;
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.RowMask;
+import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.definition.ddl.TypeWidening;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.livemirror.connector.runtime.session;
 
-import io.livemirror.cluster.connector.ConnectorStatus;
-import io.livemirror.cluster.connector.SourceFollower;
+import io.livemirror.connector.spi.ConnectorStatus;
+import io.livemirror.connector.spi.SourceFollower;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.livemirror.connector.runtime.session;
 
-import io.livemirror.cluster.catalog.TableDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.runtime.schema.AffectedTables;
 import io.livemirror.connector.runtime.schema.MappingState;

@@ -1,8 +1,8 @@
 package io.livemirror.connector.runtime.session;
 
-import io.livemirror.cluster.connector.ConnectorStatus;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.runtime.schema.MappingStore;
+import io.livemirror.connector.spi.ConnectorStatus;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.CancellationException;

@@ -1,9 +1,9 @@
 package io.livemirror.connector.runtime.session;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.OmittedTables;
-import io.livemirror.cluster.catalog.SourceDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.OmittedTables;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import java.sql.SQLException;
 import java.util.List;

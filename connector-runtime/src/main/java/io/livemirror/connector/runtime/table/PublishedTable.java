@@ -1,7 +1,7 @@
 package io.livemirror.connector.runtime.table;
 
-import io.livemirror.cluster.catalog.BindingRegistry;
-import io.livemirror.cluster.catalog.HiddenColumns;
+import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.catalog.HiddenColumns;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;

@@ -2,13 +2,13 @@ package io.livemirror.connector.runtime.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.Catalog;
-import io.livemirror.cluster.catalog.CatalogEditor;
-import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.NodeDefinition;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.SourceOrigin;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.SourceOrigin;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.connector.runtime.table.TableHierarchy;

@@ -3,10 +3,10 @@ package io.livemirror.connector.runtime.schema;
 import static io.livemirror.connector.runtime.schema.MigrationModel.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.cluster.catalog.Grant;
-import io.livemirror.cluster.catalog.RoleDefinition;
-import io.livemirror.cluster.catalog.TableOrigin;
-import io.livemirror.cluster.catalog.ViewDefinition;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.TableOrigin;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.connector.runtime.schema.MigrationModel.Shard;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.ViewBinding;

@@ -1,0 +1,88 @@
+package io.livemirror.catalog;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.livemirror.core.schema.TableSchema;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The mirrored tables that connectors fill.
+ *
+ * @param origins by table id
+ * @param droppedTables the published tables that an operator has dropped, by name, each with its excluded column names
+ * @param releasedNames by the name that a source's table had before a rename, until another table takes it; empty below feature level 2
+ */
+public record BindingRegistry(
+        Map<Integer, TableOrigin> origins,
+        Map<String, Set<String>> droppedTables,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, ReleasedName> releasedNames) {
+    public static final BindingRegistry EMPTY = new BindingRegistry(Map.of(), Map.of(), Map.of());
+
+    public BindingRegistry {
+        origins = Map.copyOf(origins);
+        droppedTables = Map.copyOf(droppedTables);
+        releasedNames = Map.copyOf(Objects.requireNonNullElse(releasedNames, Map.of()));
+    }
+
+    /** Returns the quoted, qualified name by which the registry knows a table. */
+    public static String formatName(String schemaName, String name) {
+        return '"' + schemaName.replace("\"", "\"\"") + "\".\"" + name.replace("\"", "\"\"") + '"';
+    }
+
+    public static String formatName(TableSchema table) {
+        return formatName(table.schemaName(), table.name());
+    }
+
+    public TableOrigin getOrigin(int tableId) {
+        return origins.getOrDefault(tableId, TableOrigin.EMPTY);
+    }
+
+    /** Returns the mirrored table that each of {@code sourceIds} fills from its table {@code name}, by source id. */
+    public SortedMap<Integer, Integer> findTableIds(String name, Set<Integer> sourceIds) {
+        SortedMap<Integer, Integer> tableIds = new TreeMap<>();
+        origins.forEach((tableId, origin) -> {
+            for (TableOrigin.Group group : origin.groups()) {
+                if (group.binding().name().equals(name)) {
+                    group.sourceIds().forEach(sourceId -> tableIds.put(sourceId, tableId));
+                }
+            }
+        });
+        tableIds.keySet().retainAll(sourceIds);
+        return tableIds;
+    }
+
+    /** Returns the mirrored table that a dropped source filled from its table {@code name}, or 0. */
+    public int findDroppedSourceTableId(String name) {
+        return origins.entrySet().stream()
+                .filter(entry -> entry.getValue().droppedSourceNames().contains(name))
+                .mapToInt(Map.Entry::getKey)
+                .max()
+                .orElse(0);
+    }
+
+    public BindingRegistry withOrigin(int tableId, TableOrigin origin) {
+        if (origin.equals(getOrigin(tableId))) {
+            return this;
+        }
+        Map<Integer, TableOrigin> changed = new HashMap<>(origins);
+        changed.put(tableId, origin);
+        changed.remove(tableId, TableOrigin.EMPTY);
+        return new BindingRegistry(changed, droppedTables, releasedNames);
+    }
+
+    /** Records that the table {@code name} is dropped, or that it is not if {@code excludedColumnNames} is null. */
+    public BindingRegistry withDroppedTable(String name, @Nullable Set<String> excludedColumnNames) {
+        Map<String, Set<String>> changed = new HashMap<>(droppedTables);
+        changed.compute(name, (_, _) -> excludedColumnNames);
+        return new BindingRegistry(origins, changed, releasedNames);
+    }
+
+    public BindingRegistry withReleasedNames(Map<String, ReleasedName> names) {
+        return new BindingRegistry(origins, droppedTables, names);
+    }
+}

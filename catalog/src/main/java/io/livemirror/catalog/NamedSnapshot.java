@@ -1,0 +1,63 @@
+package io.livemirror.catalog;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The mirrored tables at one timestamp, kept until DROP SNAPSHOT. Needs feature level 3.
+ *
+ * @param id random and positive, so that no restored or forked catalog gives it to another snapshot
+ * @param byteCount the size of the sources' files when the snapshot was taken
+ */
+public record NamedSnapshot(
+        long id,
+        String name,
+        long timestampMicros,
+        State state,
+        long byteCount,
+        @Nullable String error) {
+    public static final int MAX_COUNT = 400;
+
+    /** PENDING changes once, to one of the others. */
+    public enum State {
+        PENDING,
+        READY,
+        FAILED
+    }
+
+    public static @Nullable NamedSnapshot findById(Catalog catalog, long id) {
+        return catalog.snapshots().stream()
+                .filter(snapshot -> snapshot.id == id)
+                .findFirst()
+                .orElse(null);
+    }
+
+    public static @Nullable NamedSnapshot findByName(Catalog catalog, String name) {
+        return catalog.snapshots().stream()
+                .filter(snapshot -> snapshot.name.equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public NamedSnapshot withCompletion(long totalBytes) {
+        return new NamedSnapshot(id, name, timestampMicros, State.READY, totalBytes, null);
+    }
+
+    public NamedSnapshot withFailure(String cause) {
+        return new NamedSnapshot(id, name, timestampMicros, State.FAILED, 0, cause);
+    }
+
+    public void requireReady() {
+        if (state != State.READY) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "snapshot \"%s\" %s"
+                            .formatted(
+                                    name,
+                                    state == State.PENDING
+                                            ? "is pending; see system.snapshots"
+                                            : "has failed: " + error));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.livemirror.catalog;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a role may do in one catalog version, by itself, through its groups and through PUBLIC. SUPERUSER is not inherited. */
+public final class RoleRights {
+    private final Catalog catalog;
+    private final RoleDefinition role;
+    private final Set<Integer> roleIds = new HashSet<>();
+
+    public RoleRights(Catalog catalog, RoleDefinition role) {
+        this.catalog = catalog;
+        this.role = role;
+        roleIds.add(role.id());
+        roleIds.add(RoleDefinition.PUBLIC_ID);
+        for (int previousCount = 0; previousCount != roleIds.size(); ) {
+            previousCount = roleIds.size();
+            for (AccessControl.Membership membership : catalog.getAccess().memberships()) {
+                if (roleIds.contains(membership.memberId())) {
+                    roleIds.add(membership.groupId());
+                }
+            }
+        }
+    }
+
+    /** Returns whether the role is {@code groupId}, or a direct or indirect member of it. */
+    public boolean isMemberOf(int groupId) {
+        return roleIds.contains(groupId);
+    }
+
+    public boolean hasRightsOf(int roleId) {
+        return role.administrator() || isMemberOf(roleId);
+    }
+
+    /** A temporary table belongs to its session. */
+    public boolean ownsRelation(int relationId) {
+        return relationId >= WritableTable.FIRST_TEMPORARY_ID
+                || hasRightsOf(catalog.getAccess().getOwnerId(relationId));
+    }
+
+    public boolean ownsSchema(String schemaName) {
+        return hasRightsOf(catalog.getAccess().getNamespace(schemaName).ownerId());
+    }
+
+    /** Checks a privilege on a schema, or on the database if {@code schemaName} is null. */
+    public boolean hasNamespacePrivilege(@Nullable String schemaName, Namespace.Privilege privilege) {
+        Namespace namespace = catalog.getAccess().getNamespace(schemaName);
+        return hasRightsOf(namespace.ownerId())
+                || namespace.entries().stream()
+                        .anyMatch(entry -> entry.privilege() == privilege && isMemberOf(entry.granteeId()));
+    }
+
+    /** Checks a privilege on a source or on a whole relation. */
+    public boolean hasPrivilege(int objectId, Grant.Privilege privilege) {
+        return hasGrant(objectId, privilege, List::isEmpty);
+    }
+
+    public boolean canSelectAnyColumn(int relationId) {
+        return hasGrant(relationId, Grant.Privilege.SELECT, _ -> true);
+    }
+
+    public boolean canSelectColumn(int relationId, int columnId) {
+        return hasGrant(
+                relationId, Grant.Privilege.SELECT, columnIds -> columnIds.isEmpty() || columnIds.contains(columnId));
+    }
+
+    /** Returns the policies that filter a table for the role, or null if it is exempt. Without a permissive one it reads no row. */
+    public @Nullable List<RowSecurity.Policy> findPolicies(int tableId) {
+        RowSecurity security = catalog.getAccess().getRowSecurity(tableId);
+        return !security.isEnabled() || role.administrator() || (ownsRelation(tableId) && !security.isForced())
+                ? null
+                : security.policies().stream()
+                        .filter(policy -> policy.roleIds().stream().anyMatch(this::isMemberOf))
+                        .toList();
+    }
+
+    private boolean hasGrant(int objectId, Grant.Privilege privilege, Predicate<List<Integer>> coversColumns) {
+        if (ownsRelation(objectId)) {
+            return true;
+        }
+        for (int roleId : roleIds) {
+            RoleDefinition grantee = catalog.roles().get(roleId);
+            if (grantee != null
+                    && grantee.grants().stream()
+                            .anyMatch(grant -> grant.objectId() == objectId
+                                    && grant.privilege() == privilege
+                                    && coversColumns.test(grant.columnIds()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,98 @@
+package io.livemirror.catalog;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The database that a connector follows for a source. A <i>subscription</i> is whatever makes that database retain its
+ * change log for the source. The owner, the source's id and the generation identify it.
+ *
+ * @param connectorName the lower-case word after FROM in CREATE SOURCE
+ * @param connectionUrl is encrypted, and never appears in logs, errors or system tables
+ * @param options the options of CREATE SOURCE, which only the connector interprets
+ * @param reloadCounts the number of RELOAD TABLE statements by table id; the connector reloads when one changes
+ * @param ownerId the cluster incarnation that owns the subscription; null stands for the cluster's first
+ * @param generation the number of times that the whole source has been reloaded, each time with a new subscription
+ * @param excludedTables the database's tables that the mirror omits on purpose; empty below feature level 3
+ * @param unpublishedByName for each table name that the connector has looked up, whether the database has such a table
+ *     and does not publish it; null until the source has run at feature level 3. See {@link OmittedTables}.
+ */
+public record SourceOrigin(
+        String connectorName,
+        String connectionUrl,
+        Map<String, String> options,
+        Map<Integer, Integer> reloadCounts,
+        @Nullable String ownerId,
+        int generation,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> excludedTables,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Boolean> unpublishedByName) {
+    public SourceOrigin {
+        options = Map.copyOf(options);
+        reloadCounts = Map.copyOf(reloadCounts);
+        excludedTables = Set.copyOf(Objects.requireNonNullElse(excludedTables, Set.of()));
+        unpublishedByName = unpublishedByName == null ? null : Map.copyOf(unpublishedByName);
+    }
+
+    public SourceOrigin(
+            String connectorName,
+            String connectionUrl,
+            Map<String, String> options,
+            Map<Integer, Integer> reloadCounts,
+            @Nullable String ownerId,
+            int generation) {
+        this(connectorName, connectionUrl, options, reloadCounts, ownerId, generation, Set.of(), null);
+    }
+
+    public SourceOrigin withExcludedTables(Set<String> names) {
+        return new SourceOrigin(
+                connectorName, connectionUrl, options, reloadCounts, ownerId, generation, names, unpublishedByName);
+    }
+
+    public SourceOrigin withUnpublishedByName(@Nullable Map<String, Boolean> lookups) {
+        return new SourceOrigin(
+                connectorName, connectionUrl, options, reloadCounts, ownerId, generation, excludedTables, lookups);
+    }
+
+    public SourceOrigin withConnectionUrl(String url) {
+        return new SourceOrigin(
+                connectorName, url, options, reloadCounts, ownerId, generation, excludedTables, unpublishedByName);
+    }
+
+    public SourceOrigin withReload(int tableId) {
+        Map<Integer, Integer> counts = new HashMap<>(reloadCounts);
+        counts.merge(tableId, 1, Integer::sum);
+        return new SourceOrigin(
+                connectorName, connectionUrl, options, counts, ownerId, generation, excludedTables, unpublishedByName);
+    }
+
+    /** Returns the origin with a new subscription, which the cluster of {@code catalog} owns. */
+    public SourceOrigin withNewSubscription(Catalog catalog) {
+        return new SourceOrigin(
+                connectorName,
+                connectionUrl,
+                options,
+                reloadCounts,
+                catalog.identity().incarnationId(),
+                generation + 1,
+                excludedTables,
+                unpublishedByName);
+    }
+
+    public String getOwnerId(Catalog catalog) {
+        return ownerId == null ? catalog.clusterId() : ownerId;
+    }
+
+    /** Returns whether the subscription is that of the cluster from which {@code catalog} was restored or copied. */
+    public boolean isPaused(Catalog catalog) {
+        return !getOwnerId(catalog).equals(catalog.identity().incarnationId());
+    }
+
+    @Override
+    public String toString() {
+        return "SourceOrigin[connectorName=" + connectorName + "]";
+    }
+}

@@ -1,0 +1,196 @@
+package io.livemirror.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.objectstore.InterceptedObjectStore;
+import io.livemirror.objectstore.MemoryObjectStore;
+import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.MessageReceiver;
+import io.livemirror.protocol.transport.Transport;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three nodes, of which the third can lose the object store and its peers. */
+class CatalogConfirmationTest {
+    private final MemoryObjectStore objects = new MemoryObjectStore();
+    private final InterceptedObjectStore thirdStore = new InterceptedObjectStore(objects, "catalog/");
+    private final Map<Integer, MessageReceiver> receivers = new ConcurrentHashMap<>();
+    private final List<CatalogPropagator> propagators = new ArrayList<>();
+    private final Set<Integer> reconnectedNodeIds = ConcurrentHashMap.newKeySet();
+    private volatile boolean isThirdConnected = true;
+    private CatalogService first;
+
+    @BeforeEach
+    void startNodes() throws IOException {
+        first = new CatalogService(objects);
+        first.update(editor -> {
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                editor.putNode(new NodeDefinition(nodeId, "localhost", 1, 2, 3, 4, "", false));
+            }
+        });
+        for (CatalogService catalogs : List.of(first, new CatalogService(objects), new CatalogService(thirdStore))) {
+            propagators.add(CatalogPropagator.start(catalogs, new DirectTransport(propagators.size() + 1)));
+        }
+    }
+
+    @AfterEach
+    void stopNodes() {
+        propagators.forEach(CatalogPropagator::close);
+    }
+
+    @Test
+    void isolatedNodeAppliesNoRevokedRightAndCatchesUpFromItsPeers() {
+        CatalogPropagator third = propagators.getLast();
+        third.confirmRights();
+        isThirdConnected = false;
+        thirdStore.isAvailable = false;
+        Catalog revoked = first.update(
+                editor -> editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password")));
+
+        assertThatThrownBy(third::confirmRights).hasMessageContaining("cannot confirm");
+
+        isThirdConnected = true;
+        assertThat(third.confirmCatalog()).isEqualTo(revoked);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"connected", "lost", "reading"})
+    void revocationFailsWhileAMajorityMayLackIt(String peerState) {
+        CatalogPropagator third = propagators.getLast();
+        isThirdConnected = false;
+        long baseVersion = first.getCatalog().version();
+        first.update(
+                editor -> editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password")));
+        third.confirmCatalog();
+        List.of(1, 2).forEach(receivers.get(3)::onRefused);
+
+        assertThatThrownBy(() -> third.requireRevocations(baseVersion, Duration.ofMillis(50)))
+                .hasMessageContaining("unknown whether it applies on nodes [1, 2]");
+        third.requireRevocations(baseVersion + 1, Duration.ZERO);
+
+        switch (peerState) {
+            case "connected" -> isThirdConnected = true;
+            case "lost" -> declareNodeLost(2);
+            default -> third.setStoreReaderProbe(Set::copyOf);
+        }
+        third.requireRevocations(baseVersion);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppedGatewaysAndDrainedNodesDoNotCountInAnOutageOfTheStore(boolean isGateway) {
+        first.update(editor -> List.of(4, 5, 6)
+                .forEach(nodeId ->
+                        editor.putNode(new NodeDefinition(nodeId, "localhost", 1, 2, 3, 4, "", true, isGateway))));
+        thirdStore.isAvailable = false;
+
+        assertThat(propagators.getLast().confirmCatalog()).isEqualTo(first.getCatalog());
+    }
+
+    @Test
+    void revocationCountsTheMajorityOfAnOlderCatalogUntilItIsDeclaredLost() {
+        CatalogPropagator third = propagators.getLast();
+        long baseVersion = first.update(CatalogEditor::allocateId).version();
+        for (int nodeId : List.of(1, 2)) {
+            CatalogExchange.requestCatalog(new DirectTransport(nodeId), 3, baseVersion);
+        }
+        isThirdConnected = false;
+        first.update(editor -> {
+            editor.putNode(new NodeDefinition(4, "localhost", 1, 2, 3, 4, "", false));
+            editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password"));
+        });
+        third.confirmCatalog();
+        acknowledgeCatalog(4);
+
+        assertThatThrownBy(() -> third.requireRevocations(baseVersion, Duration.ofMillis(50)))
+                .hasMessageContaining("nodes [1, 2]");
+
+        declareNodeLost(2);
+        third.requireRevocations(baseVersion);
+    }
+
+    @Test
+    void revocationCountsTheMajorityOfASkippedCatalog() {
+        CatalogPropagator third = propagators.getLast();
+        NodeDefinition fourth = new NodeDefinition(4, "localhost", 1, 2, 3, 4, "", false);
+        long baseVersion = first.update(editor -> editor.putNode(fourth)).version();
+        third.confirmCatalog();
+        for (int nodeId : List.of(1, 2)) {
+            CatalogExchange.requestCatalog(new DirectTransport(nodeId), 3, baseVersion);
+        }
+        first.update(CatalogEditor::allocateId);
+        third.confirmCatalog();
+        isThirdConnected = false;
+        thirdStore.isAvailable = false;
+        first.update(editor -> editor.removeNode(4));
+        first.update(editor -> {
+            editor.putNode(fourth);
+            editor.putRole(editor.getCatalog().roles().get(1).withScramVerifier("another password"));
+        });
+        thirdStore.isAvailable = true;
+        third.confirmCatalog();
+        acknowledgeCatalog(4);
+
+        assertThatThrownBy(() -> third.requireRevocations(baseVersion, Duration.ofMillis(50)))
+                .hasMessageContaining("nodes [1, 2]");
+
+        acknowledgeCatalog(2);
+        third.requireRevocations(baseVersion);
+    }
+
+    private void acknowledgeCatalog(int nodeId) {
+        reconnectedNodeIds.add(nodeId);
+        CatalogExchange.requestCatalog(
+                new DirectTransport(nodeId), 3, first.getCatalog().version());
+    }
+
+    private void declareNodeLost(int nodeId) {
+        first.update(editor -> editor.updateIdentity(identity ->
+                identity.withDisk(nodeId, new ClusterIdentity.NodeDisk(ClusterIdentity.NodeDisk.LOST_ID, 0))));
+        propagators.getLast().confirmCatalog();
+    }
+
+    private final class DirectTransport implements Transport {
+        private final int localNodeId;
+
+        DirectTransport(int localNodeId) {
+            this.localNodeId = localNodeId;
+        }
+
+        @Override
+        public int getLocalNodeId() {
+            return localNodeId;
+        }
+
+        @Override
+        public void send(int nodeId, Channel channel, ByteBuffer... parts) {
+            if (receivers.containsKey(nodeId)
+                    && (isThirdConnected
+                            || reconnectedNodeIds.contains(localNodeId)
+                            || (nodeId != 3 && localNodeId != 3))) {
+                ByteBuffer message = ByteBuffer.allocate(
+                        Arrays.stream(parts).mapToInt(ByteBuffer::remaining).sum());
+                Arrays.stream(parts).forEach(part -> message.put(part.duplicate()));
+                receivers.get(nodeId).onMessage(localNodeId, message.flip());
+            }
+        }
+
+        @Override
+        public void register(Channel channel, MessageReceiver receiver) {
+            receivers.put(localNodeId, receiver);
+        }
+    }
+}

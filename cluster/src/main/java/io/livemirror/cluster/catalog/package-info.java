@@ -1,5 +1,0 @@
-/** The cluster's definitions and placement, as immutable versions in the object store. */
-@NullMarked
-package io.livemirror.cluster.catalog;
-
-import org.jspecify.annotations.NullMarked;

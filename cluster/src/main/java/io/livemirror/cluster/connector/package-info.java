@@ -1,5 +1,0 @@
-/** The interface between the cluster and a connector, which reads the change log of a database. */
-@NullMarked
-package io.livemirror.cluster.connector;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,193 @@
+package io.livemirror.query;
+
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchCodec;
+import io.livemirror.execution.exchange.ExchangePeers;
+import io.livemirror.execution.exchange.ExchangeStream;
+import io.livemirror.execution.executor.Fragment;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.protocol.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One node's end of the exchanges of a stage. Any lost message or silent peer fails the fragment. Thread-safe. */
+final class ExchangeSession implements ExchangePeers, AutoCloseable {
+    private static final int TOTAL_WINDOW_BYTES = 24 << 20;
+    private static final int MAX_WINDOW_BYTES = 2 << 20;
+    private static final int SLICE_BYTES = 256 << 10;
+
+    private final QueryTask task;
+    private final List<Integer> nodeIds;
+    private final int localIndex;
+    private final Map<Integer, ExchangeLink> links = new HashMap<>();
+    private final ExchangeInbox inbox;
+    private final Map<BatchKey, ByteBuffer> incompleteBatches = new ConcurrentHashMap<>();
+    private final AtomicInteger streamCount = new AtomicInteger();
+    private final AtomicInteger sentBatchCount = new AtomicInteger();
+    private volatile @Nullable FragmentFailure failure;
+
+    private record BatchKey(int nodeId, int batchNumber) {}
+
+    ExchangeSession(Transport transport, Fragment.Stage stage, QueryTask task, OperatorContext context) {
+        this.task = task;
+        nodeIds = stage.nodeIds();
+        localIndex = nodeIds.indexOf(transport.getLocalNodeId());
+        inbox = new ExchangeInbox(context);
+        int windowBytes = Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / nodeIds.size());
+        for (int nodeId : nodeIds) {
+            if (nodeId != transport.getLocalNodeId()) {
+                links.put(nodeId, new ExchangeLink(transport, stage.id(), nodeId, windowBytes));
+            }
+        }
+    }
+
+    /** Lets the peers send. This session must already receive their messages. */
+    void announceStart() {
+        links.values().forEach(ExchangeLink::sendStatus);
+    }
+
+    @Override
+    public int getNodeCount() {
+        return nodeIds.size();
+    }
+
+    @Override
+    public int getLocalIndex() {
+        return localIndex;
+    }
+
+    @Override
+    public ExchangeStream openStream() {
+        return new NumberedStream(streamCount.getAndIncrement());
+    }
+
+    @Override
+    public void close() {
+        inbox.close();
+    }
+
+    void onMessage(MessageType type, int senderNodeId, ByteBuffer message) {
+        ExchangeLink link = getLink(senderNodeId);
+        if (!link.readHeader(type, message)) {
+            failure = FragmentFailure.createUnavailable(senderNodeId, "has lost a message of an exchange");
+        } else if (type == MessageType.EXCHANGE_DATA) {
+            receiveSlice(link, message);
+        } else if (type == MessageType.EXCHANGE_END) {
+            inbox.getQueue(message.getInt()).finishedNodeIds.add(senderNodeId);
+        }
+        task.signalWaiters();
+    }
+
+    void onTick() {
+        links.values().forEach(ExchangeLink::onTick);
+        task.signalWaiters();
+    }
+
+    private void receiveSlice(ExchangeLink link, ByteBuffer message) {
+        ExchangeInbox.StreamQueue queue = inbox.getQueue(message.getInt());
+        BatchKey key = new BatchKey(link.getNodeId(), message.getInt());
+        int batchBytes = message.getInt();
+        int sliceBytes = message.remaining();
+        ByteBuffer content = incompleteBatches.computeIfAbsent(key, _ -> ByteBuffer.allocate(batchBytes));
+        if (content.put(message).hasRemaining()) {
+            link.acknowledgeBytes(sliceBytes);
+        } else {
+            incompleteBatches.remove(key);
+            inbox.addBatch(queue, content.flip(), () -> link.acknowledgeBytes(sliceBytes));
+        }
+    }
+
+    private ExchangeLink getLink(int nodeId) {
+        return Objects.requireNonNull(links.get(nodeId));
+    }
+
+    /** Waits for {@code condition}, which depends on the peers that {@code isAwaited} accepts. */
+    private void waitForPeers(BooleanSupplier condition, Predicate<ExchangeLink> isAwaited) {
+        while (!condition.getAsBoolean()) {
+            FragmentFailure cause = findFailure(isAwaited);
+            if (cause != null) {
+                throw cause;
+            }
+            inbox.spillUnreservedBatches();
+            task.waitUntil(
+                    () -> condition.getAsBoolean() || inbox.hasUnreservedBatches() || findFailure(isAwaited) != null);
+        }
+    }
+
+    private @Nullable FragmentFailure findFailure(Predicate<ExchangeLink> isAwaited) {
+        for (ExchangeLink link : links.values()) {
+            if (isAwaited.test(link) && link.isSilent()) {
+                return FragmentFailure.createUnavailable(link.getNodeId(), "does not answer in an exchange");
+            }
+        }
+        return failure;
+    }
+
+    private final class NumberedStream implements ExchangeStream {
+        private final int index;
+        private final ExchangeInbox.StreamQueue queue;
+        private final AtomicLong sentBytes = new AtomicLong();
+
+        NumberedStream(int index) {
+            this.index = index;
+            queue = inbox.getQueue(index);
+        }
+
+        @Override
+        public void sendMessage(int nodeIndex, ByteBuffer message) {
+            sendContent(getLink(nodeIds.get(nodeIndex)), message);
+        }
+
+        @Override
+        public void sendToAll(Batch batch) {
+            ByteBuffer content = ByteBuffer.wrap(BatchCodec.compressBatch(batch));
+            links.values().forEach(link -> sendContent(link, content));
+        }
+
+        @Override
+        public void finishSending() {
+            for (ExchangeLink link : links.values()) {
+                waitForPeers(link::hasCredit, link::equals);
+                link.sendMessage(MessageType.EXCHANGE_END, ByteBuffer.allocate(0), index);
+            }
+        }
+
+        @Override
+        public @Nullable ByteBuffer pollMessage() {
+            return inbox.pollBatch(queue);
+        }
+
+        @Override
+        public int waitForBatches() {
+            waitForPeers(
+                    () -> queue.batchCount.get() > 0 || queue.finishedNodeIds.size() == links.size(),
+                    link -> !queue.finishedNodeIds.contains(link.getNodeId()));
+            return queue.batchCount.get();
+        }
+
+        @Override
+        public long getSentBytes() {
+            return sentBytes.get();
+        }
+
+        private void sendContent(ExchangeLink link, ByteBuffer content) {
+            int batchNumber = sentBatchCount.getAndIncrement();
+            sentBytes.addAndGet(content.limit());
+            for (int offset = 0; offset < content.limit(); offset += SLICE_BYTES) {
+                waitForPeers(link::hasCredit, link::equals);
+                ByteBuffer slice = content.slice(offset, Math.min(SLICE_BYTES, content.limit() - offset));
+                link.sendMessage(MessageType.EXCHANGE_DATA, slice, index, batchNumber, content.limit());
+            }
+        }
+    }
+}

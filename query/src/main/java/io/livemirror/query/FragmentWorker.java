@@ -1,0 +1,326 @@
+package io.livemirror.query;
+
+import io.livemirror.cluster.source.WatermarkView;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.IoScheduler;
+import io.livemirror.execution.executor.Fragment;
+import io.livemirror.execution.executor.NodeContext;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.execution.scheduler.QueryTask;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the fragments that other nodes' gateways send to this one. Its handlers run on network threads. */
+final class FragmentWorker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FragmentWorker.class);
+    private static final int IDLE_TICKS = 30 * QueryService.TICKS_PER_SECOND;
+    private static final int BLOCKED_TICKS = QueryService.TICKS_PER_SECOND;
+
+    private static final int STALLED_DOWNLOAD_TICKS = 3 * QueryService.TICKS_PER_SECOND;
+    private static final int MAX_MOVED_SNAPSHOT_COUNT = 4096;
+
+    private final QueryNode node;
+    private final DiskProbe diskProbe;
+    private long downloadProgressCount = -1;
+    private int stalledDownloadTickCount;
+
+    /** A query leaves this node for a stalled download only once, so it finishes even if every replica stalls now and then. */
+    private final SequencedSet<Long> movedSnapshotIds = new LinkedHashSet<>();
+
+    private final Map<FragmentKey, WorkerFragment> fragments = new ConcurrentHashMap<>();
+
+    private final Map<Long, ExchangeSession> sessionsByStageId = new ConcurrentHashMap<>();
+
+    private record FragmentKey(int gatewayNodeId, long fragmentId) {}
+
+    FragmentWorker(QueryNode node) {
+        this.node = node;
+        diskProbe = new DiskProbe(node.options().spillSpace().getDirectory());
+    }
+
+    void onStart(MessageType type, int gatewayNodeId, long fragmentId, ByteBuffer message) {
+        boolean hasSmallInput = message.get() != 0;
+        boolean hasFreshnessLimit = message.get() != 0;
+        int requestLength = message.getInt();
+        FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
+        MemoryReservation requestMemory = node.memory().createReservation();
+        try {
+            requestMemory.resize(
+                    Math.max(0, requestLength - RowBuffer.UNRESERVED_BYTES), FragmentCodec.REQUEST_PURPOSE);
+        } catch (LivemirrorException e) {
+            FragmentFailure.fromThrowable(e).sendTo(node.transport(), gatewayNodeId, fragmentId);
+            return;
+        }
+        WorkerFragment fragment = new WorkerFragment(
+                key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength, requestMemory);
+        fragments.put(key, fragment);
+        if (hasSmallInput) {
+            fragment.task.markSmallInput();
+        }
+        FragmentCodec.Header header = type == MessageType.START_CACHED
+                ? node.codec().findHeader(new UUID(message.getLong(), message.getLong()))
+                : null;
+        if (header == null) {
+            fragment.addChunk(0, message);
+        } else {
+            fragment.startTask(() -> header, ByteBuffer.allocate(0));
+        }
+    }
+
+    /** Handles a message about a started fragment. */
+    void onMessage(MessageType type, int gatewayNodeId, long fragmentId, ByteBuffer message) {
+        WorkerFragment fragment = fragments.get(new FragmentKey(gatewayNodeId, fragmentId));
+        if (fragment == null) {
+            if (type == MessageType.POLL) {
+                // If the fragment has finished, its last result arrives first and the gateway ignores this.
+                FragmentFailure.createUnavailable(node.getId(), "has lost a fragment")
+                        .sendTo(node.transport(), gatewayNodeId, fragmentId);
+            }
+            return;
+        }
+        fragment.idleTickCount.set(0);
+        switch (type) {
+            case CHUNK -> fragment.addChunk(message.getInt(), message);
+            case CREDIT -> fragment.sender.recordCredit(message.getLong());
+            case POLL -> {
+                fragment.sender.recordCredit(message.getLong());
+                fragment.answerPoll();
+            }
+            default -> fragment.cancel("its gateway cancelled it");
+        }
+    }
+
+    void onExchangeMessage(MessageType type, int senderNodeId, long stageId, ByteBuffer message) {
+        ExchangeSession session = sessionsByStageId.get(stageId);
+        if (session != null) {
+            session.onMessage(type, senderNodeId, message);
+        }
+    }
+
+    void onTick() {
+        sessionsByStageId.values().forEach(ExchangeSession::onTick);
+        node.watermarks().getLocalScanCount().set((int) fragments.values().stream()
+                .filter(WorkerFragment::sampleIsScanning)
+                .count());
+        failFragmentsOnStalledDisk();
+        failFragmentsOnStalledDownloads();
+        for (WorkerFragment fragment : fragments.values()) {
+            if (fragment.idleTickCount.incrementAndGet() <= IDLE_TICKS) {
+                continue;
+            }
+            if (node.pins().getLeases().isLeased(fragment.assignment.snapshotId())) {
+                // The gateway is paused, or its cancellation was lost. In that case this makes it send another.
+                fragment.idleTickCount.set(0);
+                fragment.answerPoll();
+            } else {
+                fragment.cancel("its snapshot has no lease");
+            }
+        }
+    }
+
+    /** A fragment that waits for the disk still answers polls, so its gateway would wait for as long as the stall lasts. */
+    private void failFragmentsOnStalledDisk() {
+        List<WorkerFragment> blockedFragments =
+                fragments.values().stream().filter(WorkerFragment::isBlocked).toList();
+        if (diskProbe.onTick(!blockedFragments.isEmpty())) {
+            moveFragments(blockedFragments, "disk");
+        }
+    }
+
+    private void failFragmentsOnStalledDownloads() {
+        long progressCount = IoScheduler.DOWNLOADS.getProgressCount();
+        stalledDownloadTickCount =
+                progressCount >= 0 && progressCount == downloadProgressCount ? stalledDownloadTickCount + 1 : 0;
+        downloadProgressCount = progressCount;
+        if (stalledDownloadTickCount >= STALLED_DOWNLOAD_TICKS) {
+            List<WorkerFragment> blockedFragments = fragments.values().stream()
+                    .filter(fragment -> fragment.blockedTickCount >= STALLED_DOWNLOAD_TICKS
+                            && !movedSnapshotIds.contains(fragment.assignment.snapshotId())
+                            && hasOtherReplicas(
+                                    fragment.assignment, node.watermarks().getView()))
+                    .toList();
+            blockedFragments.forEach(fragment -> movedSnapshotIds.add(fragment.assignment.snapshotId()));
+            while (movedSnapshotIds.size() > MAX_MOVED_SNAPSHOT_COUNT) {
+                movedSnapshotIds.removeFirst();
+            }
+            moveFragments(blockedFragments, "object store");
+        }
+    }
+
+    private void moveFragments(List<WorkerFragment> blockedFragments, String deviceName) {
+        for (WorkerFragment fragment : blockedFragments) {
+            if (hasOtherReplicas(fragment.assignment, node.watermarks().getView())) {
+                fragment.reportFailure(FragmentFailure.createUnavailable(node.getId(), "has a stalled " + deviceName));
+                fragment.cancel("its " + deviceName + " has stalled");
+            }
+        }
+    }
+
+    private boolean hasOtherReplicas(FragmentAssignment assignment, WatermarkView view) {
+        return assignment.sources().stream()
+                .allMatch(source -> view.listReplicas(source.id()).stream()
+                        .anyMatch(replica -> replica.nodeId() != node.getId()
+                                && replica.watermarkMicros() >= assignment.timestampMicros()));
+    }
+
+    void cancelAllFragments() {
+        fragments.values().forEach(fragment -> fragment.cancel("the node is shutting down"));
+    }
+
+    private final class WorkerFragment {
+        private final FragmentKey key;
+        private final FragmentAssignment assignment;
+        private final QueryTask task;
+        private final ResultSender sender;
+        private final MemoryReservation requestMemory;
+        private final AtomicInteger idleTickCount = new AtomicInteger();
+        private @Nullable ByteBuffer incompleteRequest;
+        private boolean hasProgressSincePoll;
+        private long sampledCostNanos;
+        private int blockedTickCount;
+
+        WorkerFragment(
+                FragmentKey key,
+                FragmentAssignment assignment,
+                boolean hasFreshnessLimit,
+                int requestLength,
+                MemoryReservation requestMemory) {
+            this.requestMemory = requestMemory;
+            this.key = key;
+            this.assignment = assignment;
+            task = node.scheduler().createTask(hasFreshnessLimit);
+            sender = new ResultSender(node.transport(), key.gatewayNodeId, key.fragmentId, task);
+            incompleteRequest = ByteBuffer.allocate(requestLength);
+        }
+
+        synchronized void addChunk(int offset, ByteBuffer chunk) {
+            ByteBuffer request = incompleteRequest;
+            if (request == null || offset != request.position()) {
+                return;
+            }
+            hasProgressSincePoll = true;
+            if (request.put(chunk).hasRemaining()) {
+                requestChunk(request);
+                return;
+            }
+            startTask(() -> node.codec().decodeHeader(request), request.flip());
+        }
+
+        /** {@code headerReader} runs on the query thread, and leaves the rest of the request in {@code request}. */
+        synchronized void startTask(Supplier<FragmentCodec.Header> headerReader, ByteBuffer request) {
+            incompleteRequest = null;
+            try {
+                // Pinning here, not on a query thread, keeps a wait for a core from outlasting the horizon's grace.
+                PinRegistry.PinnedSources pins = node.pins().pinSources(assignment, task);
+                task.start(() -> runFragment(headerReader, request, pins));
+            } catch (RuntimeException e) {
+                requestMemory.close();
+                reportFailure(FragmentFailure.fromThrowable(e));
+            }
+        }
+
+        /** Returns whether the fragment has run both before and since the last call. */
+        boolean sampleIsScanning() {
+            long previousNanos = sampledCostNanos;
+            sampledCostNanos = task.getCostNanos();
+            blockedTickCount = sampledCostNanos > previousNanos || sender.isWindowFull() ? 0 : blockedTickCount + 1;
+            return previousNanos > 0 && sampledCostNanos > previousNanos;
+        }
+
+        /** Returns whether the recent samples show no CPU time, although the gateway accepts more results. */
+        boolean isBlocked() {
+            return blockedTickCount >= BLOCKED_TICKS;
+        }
+
+        synchronized void answerPoll() {
+            if (incompleteRequest != null && !hasProgressSincePoll) {
+                requestChunk(incompleteRequest);
+            }
+            hasProgressSincePoll = false;
+            sender.sendMessage(false);
+        }
+
+        synchronized void cancel(String reason) {
+            if (incompleteRequest != null) {
+                incompleteRequest = null;
+                requestMemory.close();
+            }
+            fragments.remove(key);
+            task.cancel(new LivemirrorException(
+                    SqlState.ADMIN_SHUTDOWN, "node %d stopped a fragment because %s".formatted(node.getId(), reason)));
+        }
+
+        private void requestChunk(ByteBuffer request) {
+            MessageType.CHUNK_REQUEST.sendValues(
+                    node.transport(), key.gatewayNodeId, key.fragmentId, request.position());
+        }
+
+        private void runFragment(
+                Supplier<FragmentCodec.Header> headerReader, ByteBuffer request, PinRegistry.PinnedSources pins) {
+            try (pins;
+                    requestMemory) {
+                FragmentCodec.Header header = headerReader.get();
+                QueryRuntime runtime = node.createRuntime(
+                        task,
+                        header.memoryLimitBytes(),
+                        EvaluationContext.ofTimeZone(ZoneId.of(header.timeZone())),
+                        header.isAggregateCacheEnabled(),
+                        assignment.standbySources(),
+                        header.isAnalyzed());
+                try (NodeContext context = new NodeContext(runtime, header.plan())) {
+                    Fragment fragment = FragmentCodec.decodeFragment(header, request, context);
+                    FragmentRunner runner = new FragmentRunner(fragment, assignment, pins, runtime);
+                    if (fragment.stage() != null) {
+                        runStage(fragment.stage(), runner, context);
+                    } else if (fragment.isResumable()) {
+                        runner.runOrdered(sender::sendBatch);
+                    } else {
+                        runner.runUnordered(null, this::createResultSink);
+                    }
+                    sender.sendLastMessage(runner.exportCounters());
+                }
+                fragments.remove(key);
+            } catch (RuntimeException | Error e) {
+                reportFailure(FragmentFailure.fromThrowable(e));
+            }
+        }
+
+        private void runStage(Fragment.Stage stage, FragmentRunner runner, NodeContext context) {
+            try (ExchangeSession session = new ExchangeSession(node.transport(), stage, task, context)) {
+                sessionsByStageId.put(stage.id(), session);
+                session.announceStart();
+                runner.runUnordered(session, this::createResultSink);
+            } finally {
+                sessionsByStageId.remove(stage.id());
+            }
+        }
+
+        private BatchSink createResultSink() {
+            return batch -> sender.sendBatch(MessageType.UNORDERED_BATCH_TAG, batch);
+        }
+
+        private void reportFailure(FragmentFailure failure) {
+            if (failure.getError().getSqlState() == SqlState.INTERNAL_ERROR) {
+                LOGGER.error("a fragment from node {} failed", key.gatewayNodeId, failure.getError());
+            }
+            failure.sendTo(node.transport(), key.gatewayNodeId, key.fragmentId);
+            fragments.remove(key);
+        }
+    }
+}

@@ -1,0 +1,385 @@
+package io.livemirror.query;
+
+import io.livemirror.catalog.NamedSnapshot;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.SnapshotRules;
+import io.livemirror.cluster.source.ClusterWatermarks;
+import io.livemirror.core.batch.BatchBuilder;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.time.Clock;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.executor.Fragment;
+import io.livemirror.execution.executor.GatewayServices;
+import io.livemirror.execution.executor.PlanExecutor;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.SplittingSink;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.plan.PlanRewriter;
+import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.scan.KeyLookups;
+import io.livemirror.execution.scheduler.QueryTask;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One query on its gateway: chooses the snapshot, waits for admission, runs the plan and fills the result. */
+final class GatewayQuery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayQuery.class);
+    /** A horizon can pass a new snapshot before it is pinned, mainly while sources replay a backlog. */
+    private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
+
+    /** A query that ends within this time of its first row, as a key lookup does, needs no lease. */
+    private static final long UNLEASED_OUTPUT_MILLIS = 20;
+
+    static final long MIGRATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Services services;
+    private final QueryRequest request;
+    private final QueryTask task;
+    private final ResultBuffer result;
+    private final AdmissionQueue admission;
+    private volatile AdmissionQueue.@Nullable Permit permit;
+    private long sampledCostNanos;
+    private int blockedTickCount;
+    private int gatherCount;
+    private final CountDownLatch suspendedOrEnded = new CountDownLatch(1);
+    /** The snapshot of a query that returns rows while it still reads its sources. */
+    private volatile @Nullable QuerySnapshot streamedSnapshot;
+
+    /** The gateway's components. */
+    record Services(
+            QueryNode node,
+            RemoteFragments remoteFragments,
+            SnapshotChooser chooser,
+            GatewaySnapshots snapshots,
+            QueryCosts costs) {}
+
+    GatewayQuery(Services services, AdmissionQueue admission, QueryRequest request) {
+        this.services = services;
+        this.admission = admission;
+        this.request = request;
+        task = services.node.scheduler().createTask(request.snapshotOptions().hasStalenessLimit());
+        result = new ResultBuffer(task, services.node.memory().createReservation());
+    }
+
+    QueryResult getResult() {
+        return new LeasedResult(result, this::confirmStreamedSnapshot);
+    }
+
+    void start(Runnable completionListener) {
+        task.start(createBody(completionListener));
+    }
+
+    /** Runs the whole query on the session's thread. Returns false, with no row delivered, if it must run again on a thread of its own. */
+    boolean runOnCaller(Runnable completionListener) {
+        task.runOnCaller(createBody(completionListener));
+        if (task.hasAbandonedCallerThread()) {
+            result.close();
+            services.costs.recordLongRun(request.plan(), request.isAggregateCacheEnabled());
+        }
+        return !task.hasAbandonedCallerThread();
+    }
+
+    private Runnable createBody(Runnable completionListener) {
+        return () -> {
+            try {
+                PlanStatistics statistics = executeQuery();
+                task.recordCpuTime();
+                result.finishRows(statistics);
+            } catch (RuntimeException | Error e) {
+                LivemirrorException error = QueryTask.convertFailure(e);
+                if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+                    LOGGER.error("a query failed", e);
+                }
+                result.cancel(error);
+            } finally {
+                releasePermit();
+                if (permit != null && permit.isGranted()) {
+                    services.costs.recordCost(request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
+                }
+                streamedSnapshot = null;
+                completionListener.run();
+                suspendedOrEnded.countDown();
+            }
+        };
+    }
+
+    /** Returns for how many calls in a row the query has used no CPU time although it waits for no node or client. For the timer. */
+    int sampleBlockedTickCount() {
+        long previousNanos = sampledCostNanos;
+        sampledCostNanos = task.getLocalCostNanos();
+        blockedTickCount = sampledCostNanos > previousNanos || task.isWaitingForSignal() ? 0 : blockedTickCount + 1;
+        return blockedTickCount;
+    }
+
+    /** Ends the query for its client at once, although its threads may stay blocked. */
+    void abandonQuery(LivemirrorException cause) {
+        result.cancel(cause);
+        releasePermit();
+    }
+
+    private @Nullable PlanStatistics executeQuery() {
+        task.throwIfCancelled();
+        // The plan also exists folded, and encoded for other nodes.
+        ThreadBudget.holdBytes(3 * PlanNodes.estimateRetainedBytes(request.plan()));
+        PlanNodes.visitNodes(request.plan(), node -> {
+            gatherCount += node instanceof Gather ? 1 : 0;
+        });
+        if (gatherCount == 0
+                && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
+            return executePlan(null);
+        }
+        NamedSnapshot named = request.snapshotOptions().namedSnapshot();
+        if (named != null) {
+            SnapshotRules.checkNamedSnapshot(named, request.snapshotOptions(), Clock.SYSTEM.getWallMicros());
+            waitForAdmission();
+            return executePlan(new QuerySnapshot(
+                    named.timestampMicros(),
+                    SnapshotRules.selectSources(request.catalog(), request.snapshotOptions()),
+                    false,
+                    request,
+                    services.node));
+        }
+        GatewaySnapshots.Transaction transaction = (GatewaySnapshots.Transaction) request.transactionSnapshot();
+        QuerySnapshot kept = transaction == null ? null : transaction.retainSnapshot(request.snapshotOptions());
+        if (kept != null) {
+            try {
+                waitForAdmission();
+                services.chooser.checkSnapshot(kept, request.snapshotOptions());
+                return executePlan(kept);
+            } finally {
+                services.snapshots.releaseSnapshot(kept);
+            }
+        }
+        return executeAtNewSnapshot(transaction);
+    }
+
+    private @Nullable PlanStatistics executeAtNewSnapshot(GatewaySnapshots.@Nullable Transaction transaction) {
+        List<SourceDefinition> sources = SnapshotRules.selectSources(request.catalog(), request.snapshotOptions());
+        for (int attempt = 1; ; attempt++) {
+            long timestampMicros = chooseTimestamp(sources);
+            boolean isStreamed = readsAfterFirstRow(request.plan());
+            QuerySnapshot snapshot = services.snapshots.createSnapshot(
+                    timestampMicros, sources, transaction != null || isStreamed, request);
+            try {
+                if (transaction != null) {
+                    transaction.adoptSnapshot(snapshot, request.catalog(), request.snapshotOptions());
+                }
+                // Another session's lease keeps as_of_timestamp.
+                boolean isOwn = !request.snapshotOptions().hasAsOfTimestamp();
+                streamedSnapshot = isOwn && isStreamed && transaction == null ? snapshot : null;
+                if (isOwn && (transaction != null || attempt > 1)) {
+                    task.callBlocking(() -> {
+                        snapshot.confirmLease(task::throwIfCancelled);
+                        return true;
+                    });
+                }
+                return executePlan(snapshot);
+            } catch (LivemirrorException e) {
+                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                    throw e;
+                }
+                if (result.hasOutput() || attempt >= MAX_SNAPSHOT_ATTEMPTS) {
+                    throw services.chooser.explainRefusal(sources, timestampMicros, e);
+                }
+            } finally {
+                services.snapshots.releaseSnapshot(snapshot);
+            }
+        }
+    }
+
+    /** Any other query starts again at a new snapshot if it loses its own. */
+    private static boolean readsAfterFirstRow(PlanNode plan) {
+        return switch (plan) {
+            case Gather gather -> !PlanNodes.hasExchange(gather.input());
+            case PlanNode.Aggregate _, PlanNode.Sort _, PlanNode.TopN _ -> false;
+            // The gateway itself collects these rows, as a sample that it can do without.
+            case PlanNode.Broadcast _ -> false;
+            case PlanNode.Project _, PlanNode.Filter _, PlanNode.Limit _ ->
+                readsAfterFirstRow(PlanNodes.getInputs(plan).getFirst());
+            default -> true;
+        };
+    }
+
+    private void confirmStreamedSnapshot() {
+        QuerySnapshot snapshot = streamedSnapshot;
+        try {
+            if (snapshot != null) {
+                var _ = suspendedOrEnded.await(UNLEASED_OUTPUT_MILLIS, TimeUnit.MILLISECONDS);
+                snapshot.confirmLease(result::waitForSnapshot);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new LivemirrorException(SqlState.QUERY_CANCELED, "the session's thread was interrupted", e);
+        }
+    }
+
+    /** The wait for a snapshot can be long, so it comes before admission and holds no permit. */
+    private long chooseTimestamp(List<SourceDefinition> sources) {
+
+        long timestampMicros =
+                services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
+        // A migration is in the catalog a moment before its effects are in a snapshot.
+        long minMicros = BindingChecker.findMinTimestamp(request, sources);
+        long deadlineNanos = System.nanoTime() + MIGRATION_TIMEOUT_NANOS;
+        // The end of a lookup changes the catalog, which restarts the statement.
+        boolean isLookupPending = BindingChecker.isLookupPending(request, sources);
+        while ((timestampMicros < minMicros || isLookupPending)
+                && !request.snapshotOptions().hasAsOfTimestamp()
+                && System.nanoTime() - deadlineNanos < 0) {
+            ClusterWatermarks watermarks = services.node.watermarks();
+            SnapshotChooser.waitForAdvance(watermarks, watermarks.getView(), MIGRATION_TIMEOUT_NANOS, task);
+            try {
+                timestampMicros =
+                        services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
+            } catch (StatementRestartException restart) {
+                throw new StatementRestartException(String.valueOf(restart.getMessage()), true);
+            }
+        }
+        return waitForAdmission()
+                ? services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task)
+                : timestampMicros;
+    }
+
+    /** Returns whether the query had to wait. */
+    private boolean waitForAdmission() {
+        if (permit != null) {
+            return false;
+        }
+        permit = admission.requestPermit(
+                services.costs.predictCostNanos(
+                        request.plan(),
+                        request.isAggregateCacheEnabled(),
+                        scan -> KeyLookups.isLookup(
+                                        scan,
+                                        request.catalog()
+                                                .listIndexedColumnIds(
+                                                        scan.table().id()))
+                                ? 0
+                                : request.estimatedRowCounts()
+                                        .applyAsLong(scan.table().id())),
+                task::getCostNanos,
+                task::signalWaiters);
+        boolean mustWait = !permit.isGranted();
+        long startNanos = mustWait ? System.nanoTime() : 0;
+        try {
+            task.waitUntil(permit::isGranted);
+        } finally {
+            task.recordQueuedTime(mustWait ? System.nanoTime() - startNanos : 0);
+        }
+        return mustWait;
+    }
+
+    private void releasePermit() {
+        if (permit != null) {
+            permit.release();
+        }
+    }
+
+    private @Nullable PlanStatistics executePlan(@Nullable QuerySnapshot snapshot) {
+        QueryNode node = services.node;
+        QueryRuntime runtime = node.createRuntime(
+                task,
+                request.memoryLimitBytes(),
+                new SnapshotEvaluationContext(
+                        request.evaluationContext(), snapshot == null ? null : snapshot.getTimestampMicros(), task),
+                request.isAggregateCacheEnabled() && request.snapshotOptions().namedSnapshot() == null,
+                List.of(),
+                request.isAnalyzed());
+        GatherExecution.Query query = null;
+        UnaryOperator<PlanNode> masker = snapshot == null
+                ? UnaryOperator.identity()
+                : new RowMasks(request.catalog().bindings(), snapshot, request.plan())::getMaskedNode;
+        if (snapshot != null) {
+            BindingChecker.checkScans(request, snapshot);
+            result.setSnapshotTimestamp(snapshot.getTimestampMicros());
+            ReplicaChooser replicas = new ReplicaChooser(node, services.remoteFragments, snapshot, task);
+            query = new GatherExecution.Query(
+                    node,
+                    services.remoteFragments,
+                    snapshot,
+                    replicas,
+                    runtime,
+                    request.estimatedRowCounts(),
+                    services.costs.isCheap(request.plan(), request.isAggregateCacheEnabled()));
+        }
+        List<DataType> types = PlanNodes.getOutputTypes(request.plan());
+        PlanExecutor.executePlan(
+                masker.apply(request.plan()),
+                runtime,
+                new ClusterServices(request, query),
+                () -> batch -> outputBatch(types, batch));
+        PlanStatistics counters = runtime.counters();
+        return counters == null ? null : planned -> counters.getCounters(masker.apply(planned));
+    }
+
+    private void outputBatch(List<DataType> types, Batch batch) {
+        if (batch.rowCount() > 0) {
+            long batchBytes = batch.measureBytes();
+            batch.splitBySize(
+                    result.getCapacityBytes(),
+                    (part, partBytes) -> outputPart(
+                            types,
+                            part,
+                            partBytes,
+                            Math.min(batchBytes, Math.max(partBytes, SplittingSink.TARGET_BATCH_BYTES))));
+        }
+    }
+
+    private void outputPart(List<DataType> types, Batch batch, long byteCount, long retainedBytes) {
+        if (!result.hasSpace()) {
+            // From here the client sets the pace, and an idle cursor must not keep other queries out.
+            releasePermit();
+            suspendedOrEnded.countDown();
+        }
+        task.waitForConsumer(retainedBytes, result::hasSpace);
+        ThreadBudget.reserveForVector(byteCount, 2);
+        BatchBuilder copy = new BatchBuilder(types, batch.rowCount());
+        copy.appendAll(batch);
+        result.addBatch(copy.build(), copy.getRetainedBytes());
+    }
+
+    private static boolean isSnapshotTimestampCall(Expression expression) {
+        return expression instanceof Expression.Call call && call.name().equals("snapshot_timestamp");
+    }
+
+    private record ClusterServices(QueryRequest request, GatherExecution.@Nullable Query query)
+            implements GatewayServices {
+        @Override
+        public List<Batch> readVirtualTable(String qualifiedName) {
+            return request.virtualTables().apply(qualifiedName);
+        }
+
+        @Override
+        public List<Integer> listIndexedColumnIds(int tableId) {
+            return request.catalog().listIndexedColumnIds(tableId);
+        }
+
+        @Override
+        public List<String> listSourceNames() {
+            return Objects.requireNonNull(query).snapshot().getSources().stream()
+                    .map(SourceDefinition::name)
+                    .toList();
+        }
+
+        @Override
+        public void runFragment(
+                Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
+            new GatherExecution(Objects.requireNonNull(query), gather, fragment, context, sinkFactory).produceRows();
+        }
+    }
+}

@@ -1,0 +1,629 @@
+package io.livemirror.query;
+
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BatchCodec;
+import io.livemirror.execution.executor.Fragment;
+import io.livemirror.execution.executor.PlanCounters;
+import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.operator.BatchSink;
+import io.livemirror.execution.operator.MorselSource;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowBuffer;
+import io.livemirror.execution.operator.SinkPool;
+import io.livemirror.execution.operator.StreamingSink;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.scan.KeyLookups;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one {@link Gather} over the cluster, and delivers each row exactly once although nodes fail.
+ *
+ * <p>The rows of a {@linkplain Fragment#isResumable resumable} fragment are passed on as they arrive and counted per
+ * source, and another replica skips that many. The rows of any other remote fragment are held until it completes, and
+ * discarded if it fails. The local fragment pushes straight into the consumer, since it rarely fails without the gateway.
+ *
+ * <p>Beyond {@link QueryServiceOptions#maxHeldBytes}, rows are passed on and recorded as {@link DeliveredRows}.
+ *
+ * <p>A short fragment that is late is <em>hedged</em>: other replicas run it too, and the first complete result is used.
+ *
+ * <p>Fragments with an exchange form a <em>stage</em>. Their rows are held until all complete, and any failure restarts all.
+ */
+final class GatherExecution {
+    /** The first timeout for a silent node. It doubles with each failure, in case the node is only overloaded. */
+    private static final int TIMEOUT_TICKS = 6;
+
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
+    /** Restarting a stage repeats the work of all its nodes, so it tolerates a longer silence. */
+    private static final int MIN_STAGE_TIMEOUT_TICKS = 20;
+
+    private static final long MAX_HEDGE_BYTES = 16 << 20;
+
+    /** A fragment is small if its tables have at most this many rows per source, which cost less than its messages. */
+    private static final int MAX_SMALL_ROW_COUNT = 4096;
+
+    private final Query query;
+    private final QueryNode node;
+    private final RemoteFragments remoteFragments;
+    private final QuerySnapshot snapshot;
+    private final ReplicaChooser replicas;
+    private final QueryRuntime runtime;
+    private final Gather gather;
+    private Fragment fragment;
+    private final boolean isStage;
+    private final List<Attempt> stageAttempts = new ArrayList<>();
+    private final OperatorContext context;
+    private final SinkPool sinks;
+    private final Map<Integer, Long> deliveredRowCounts = new HashMap<>();
+    private final Set<Integer> finishedSourceIds = ConcurrentHashMap.newKeySet();
+    private final Map<RemoteFragment, Attempt> attempts = new HashMap<>();
+    private final FragmentGroup group;
+    private final boolean isSmall;
+
+    private final Deque<LocalPart> localParts = new ArrayDeque<>();
+    // The request cannot spill, so it counts against the node's memory and not against the query's limit.
+    private final MemoryReservation requestMemory;
+    private @Nullable FragmentRequest encodedRequest;
+
+    /** What a {@link GatherExecution} takes from its query. It {@code isCheap} if its last runs took under 2 ms. */
+    record Query(
+            QueryNode node,
+            RemoteFragments remoteFragments,
+            QuerySnapshot snapshot,
+            ReplicaChooser replicas,
+            QueryRuntime runtime,
+            IntToLongFunction estimatedRowCounts,
+            boolean isCheap) {}
+
+    private record LocalPart(
+            List<SourceDefinition> sources, FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
+
+    /** A fragment on another node. */
+    private static final class Attempt {
+        final RemoteFragment remote;
+        final List<SourceDefinition> sources;
+        final RowBuffer heldRows;
+        final MemoryReservation windowMemory;
+        final Map<Integer, ByteBuffer> incompleteRows = new HashMap<>();
+        boolean canRestart = true;
+        boolean hasDeliveredRows;
+        /** Set if the held rows were passed on before the attempt, or its stage, had completed. A stage shares one. */
+        @Nullable
+        DeliveredRows deliveredRows;
+        /** The late attempt that this one can replace, together with the others of its {@link #hedges}. */
+        @Nullable
+        Attempt hedged;
+
+        final List<Attempt> hedges = new ArrayList<>();
+
+        Attempt(
+                RemoteFragment remote,
+                List<SourceDefinition> sources,
+                RowBuffer heldRows,
+                MemoryReservation windowMemory) {
+            this.windowMemory = windowMemory;
+            this.remote = remote;
+            this.sources = sources;
+            this.heldRows = heldRows;
+        }
+    }
+
+    GatherExecution(
+            Query query, Gather gather, Fragment fragment, OperatorContext context, Supplier<BatchSink> sinkFactory) {
+        this.query = query;
+        node = query.node;
+        remoteFragments = query.remoteFragments;
+        snapshot = query.snapshot;
+        replicas = query.replicas;
+        runtime = query.runtime;
+        this.gather = gather;
+        this.fragment = fragment;
+        this.context = context;
+        sinks = new SinkPool(sinkFactory);
+        requestMemory = node.memory().createReservation();
+        isStage = PlanNodes.hasExchange(fragment.plan());
+        isSmall = !isStage
+                && (query.isCheap || fragment.broadcasts().isEmpty())
+                && hasOnlySmallScans(fragment.plan(), query, false);
+
+        if (isSmall) {
+            runtime.task().markSmallInput();
+        }
+        group = remoteFragments.createGroup(runtime.task(), isSmall);
+    }
+
+    /** An aggregate can be cheap because it is cached on its usual replicas, or match many rows of an index. */
+    private static boolean hasOnlySmallScans(PlanNode plan, Query query, boolean isAggregated) {
+        if (plan instanceof PlanNode.TableScan scan) {
+            long rowCount = query.estimatedRowCounts.applyAsLong(scan.table().id());
+            // An estimate of 0 can also mean that there are no statistics yet.
+            return (rowCount > 0
+                            && rowCount
+                                    <= (long) MAX_SMALL_ROW_COUNT
+                                            * query.snapshot.getSources().size())
+                    || KeyLookups.isLookup(
+                            scan,
+                            isAggregated
+                                    ? List.of()
+                                    : query.node
+                                            .catalogs()
+                                            .getCatalog()
+                                            .listIndexedColumnIds(scan.table().id()))
+                    || (query.isCheap && !isAggregated);
+        }
+        return PlanNodes.getInputs(plan).stream()
+                .allMatch(input -> hasOnlySmallScans(input, query, isAggregated || plan instanceof PlanNode.Aggregate));
+    }
+
+    private List<SourceDefinition> listSources() {
+        List<String> names = gather.sourceNames();
+        return snapshot.getSources().stream()
+                .filter(source -> names == null || names.contains(source.name()))
+                .toList();
+    }
+
+    void produceRows() {
+        List<SourceDefinition> sources = listSources();
+        if (gather.requiresSingleSource() && sources.size() > 1) {
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the plan is for one source, and the snapshot has %d; run the statement again"
+                            .formatted(sources.size()));
+        }
+        produceRows(sources);
+    }
+
+    private void produceRows(List<SourceDefinition> sources) {
+        try (requestMemory) {
+            if (sources.isEmpty()) {
+                startLocalPart(sources);
+            }
+            startSources(sources);
+            if (isHedgeable()) {
+                remoteFragments.getHedgeBudget().recordFragments(attempts.size());
+                group.enableHedging(attempts.size() + localParts.size());
+            }
+            while (!localParts.isEmpty() || !attempts.isEmpty()) {
+                runStartedParts();
+            }
+        } finally {
+            attempts.keySet().forEach(remoteFragments::closeFragment);
+            localParts.forEach(part -> part.pins.close());
+        }
+        sinks.finishSinks(context);
+    }
+
+    /** Runs one local part and receives the remote ones. Failover may leave further parts. */
+    private void runStartedParts() {
+        LocalPart part = localParts.poll();
+        if (part == null) {
+            receiveResults();
+            return;
+        }
+        AtomicReference<@Nullable FragmentFailure> localFailure = new AtomicReference<>();
+        try (PinRegistry.PinnedSources _ = part.pins) {
+            // A tiny query does both on one thread, while the other nodes work.
+            context.runInParallel(attempts.isEmpty() ? 1 : 2, index -> {
+                if (index == 0) {
+                    localFailure.set(tryRunLocalPart(part));
+                    group.recordEnd();
+                } else {
+                    receiveResults();
+                }
+            });
+        }
+        FragmentFailure failure = localFailure.get();
+        if (failure != null) {
+            restartSources(node.getId(), part.sources, failure);
+        }
+    }
+
+    private void startSources(List<SourceDefinition> sources) {
+        Map<Integer, List<SourceDefinition>> sourcesByNode = isSmall
+                ? replicas.assignSmallFragment(sources, node.nodeCover().findNodeIds(sources))
+                : replicas.assignScan(sources, isCached() || (isRepeated() && exchangesAggregates(fragment.plan())));
+        if (isStage) {
+            startStage(sourcesByNode);
+            return;
+        }
+        Map<Integer, List<SourceDefinition>> warmingSources = replicas.findWarmingSources(sourcesByNode);
+        List<SourceDefinition> localSources = sourcesByNode.remove(node.getId());
+        List<SourceDefinition> refusedSources = List.of();
+        if (localSources != null && !startLocalPart(localSources)) {
+            refusedSources = localSources;
+        }
+        sourcesByNode.forEach(this::startRemotePart);
+        if (fragment.broadcasts().isEmpty() && fragment.filters().isEmpty()) {
+            warmingSources.forEach((nodeId, copied) ->
+                    remoteFragments.startWarmUpFragment(nodeId, createAssignment(nodeId, copied), getRequest()));
+        }
+        if (!refusedSources.isEmpty()) {
+            startSources(refusedSources);
+        }
+    }
+
+    private void startStage(Map<Integer, List<SourceDefinition>> sourcesByNode) {
+        List<Integer> nodeIds = List.copyOf(sourcesByNode.keySet());
+        fragment = fragment.withStage(
+                nodeIds.size() > 1
+                        ? new Fragment.Stage(ThreadLocalRandom.current().nextLong(), nodeIds)
+                        : null);
+        encodedRequest = null;
+        sourcesByNode.forEach((nodeId, sources) -> stageAttempts.add(startRemotePart(nodeId, sources)));
+    }
+
+    private void advanceStage(Attempt attempt, boolean isComplete) {
+        if (!attempt.canRestart) {
+            return;
+        }
+        if (isComplete && attempt.heldRows.getRowCount() >= fragment.findRowLimit()) {
+            // This node has left its exchanges, so the others cannot complete.
+            stageAttempts.forEach(this::endAttempt);
+            deliverHeldRows(attempt);
+        } else if (attempts.isEmpty()) {
+            stageAttempts.forEach(this::deliverHeldRows);
+        } else {
+            limitHeldRows(attempt, stageAttempts);
+        }
+    }
+
+    /** Stops holding the rows of {@code related}, which restart together, if {@code attempt} has too many. */
+    private void limitHeldRows(Attempt attempt, List<Attempt> related) {
+        if (attempt.heldRows.getByteCount() > node.options().maxHeldBytes()) {
+            DeliveredRows deliveredRows = new DeliveredRows(PlanNodes.getOutputTypes(fragment.plan()), context);
+            for (Attempt each : related) {
+                each.deliveredRows = deliveredRows;
+                deliverHeldRows(each);
+            }
+        }
+    }
+
+    private Supplier<BatchSink> getSinks(Attempt attempt) {
+        return attempt.deliveredRows == null ? sinks : attempt.deliveredRows.recordRows(sinks);
+    }
+
+    private boolean isHedgeable() {
+        return !isStage
+                && runtime.counters() == null
+                && (isSmall
+                        || runtime.task().hasFreshnessLimit()
+                        || (isCached() && attempts.size() + localParts.size() > 1));
+    }
+
+    private boolean isCached() {
+        return fragment.plan() instanceof PlanNode.Aggregate && isRepeated();
+    }
+
+    private boolean isRepeated() {
+        return runtime.isAggregateCacheEnabled() && node.codec().hasEncoded(gather);
+    }
+
+    private static boolean exchangesAggregates(PlanNode plan) {
+        return PlanNodes.getInputs(plan).stream()
+                .anyMatch(input -> (plan instanceof PlanNode.Exchange && input instanceof PlanNode.Aggregate)
+                        || exchangesAggregates(input));
+    }
+
+    private boolean startLocalPart(List<SourceDefinition> sources) {
+        FragmentAssignment assignment = createAssignment(node.getId(), sources);
+        try {
+            localParts.add(new LocalPart(sources, assignment, node.pins().pinSources(assignment, runtime.task())));
+            return true;
+        } catch (FragmentFailure failure) {
+            replicas.recordFailure(node.getId(), sources, failure);
+            return false;
+        }
+    }
+
+    private Attempt startRemotePart(int nodeId, List<SourceDefinition> sources) {
+
+        int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
+        RemoteFragment remote = remoteFragments.startFragment(
+                nodeId,
+                createAssignment(nodeId, sources),
+                getRequest(),
+                group,
+                isStage ? Math.max(timeoutTicks, MIN_STAGE_TIMEOUT_TICKS) : timeoutTicks);
+
+        Attempt attempt = new Attempt(
+                remote,
+                sources,
+                new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context),
+                context.createReservation());
+        attempts.put(remote, attempt);
+        return attempt;
+    }
+
+    private void startHedges() {
+        List<Attempt> lateAttempts = List.copyOf(attempts.values());
+        for (Attempt late : lateAttempts) {
+            Map<Integer, List<SourceDefinition>> sourcesByNode =
+                    replicas.findAlternatives(late.sources, late.remote.getNodeId());
+            if (!late.hasDeliveredRows
+                    && !sourcesByNode.isEmpty()
+                    && remoteFragments.getHedgeBudget().tryStartHedge()) {
+                sourcesByNode.forEach((nodeId, sources) -> late.hedges.add(startRemotePart(nodeId, sources)));
+                late.hedges.forEach(hedge -> hedge.hedged = late);
+            }
+        }
+    }
+
+    private void cancelHedges(Attempt late) {
+        late.hedges.forEach(this::discardAttempt);
+        late.hedges.clear();
+    }
+
+    private void discardAttempt(Attempt attempt) {
+        endAttempt(attempt);
+        attempt.heldRows.close();
+    }
+
+    private void endAttempt(Attempt attempt) {
+        if (attempts.remove(attempt.remote) != null) {
+            attempt.windowMemory.close();
+            remoteFragments.closeFragment(attempt.remote);
+        }
+    }
+
+    private void deliverHeldRows(Attempt attempt) {
+        attempt.canRestart = false;
+        attempt.hasDeliveredRows = true;
+        cancelHedges(attempt);
+        try (RowBuffer rows = attempt.heldRows) {
+            context.runPipeline(rows.getMorsels(), getSinks(attempt));
+        }
+    }
+
+    private void advanceHedge(Attempt hedge, Attempt late, boolean hasFailed) {
+        if (hasFailed || hedge.heldRows.getByteCount() > MAX_HEDGE_BYTES) {
+            cancelHedges(late);
+        } else if (late.hedges.stream().noneMatch(other -> attempts.containsKey(other.remote))) {
+            discardAttempt(late);
+            remoteFragments.recordSilence(late.remote.getNodeId());
+            late.hedges.forEach(this::deliverHeldRows);
+        }
+    }
+
+    private FragmentRequest getRequest() {
+        if (encodedRequest == null) {
+            encodedRequest = node.codec().encodeRequest(gather, fragment, runtime, requestMemory);
+        }
+        return encodedRequest;
+    }
+
+    private FragmentAssignment createAssignment(int nodeId, List<SourceDefinition> sources) {
+        List<SourceDefinition> standbySources = isSmall || !isCached()
+                ? List.of()
+                : listSources().stream()
+                        .filter(source ->
+                                source.placement().servingNodeIds().contains(nodeId) && !sources.contains(source))
+                        .toList();
+        return new FragmentAssignment(
+                snapshot.getId(),
+                snapshot.getTimestampMicros(),
+                describeSources(sources),
+                describeSources(standbySources));
+    }
+
+    private List<FragmentAssignment.Source> describeSources(List<SourceDefinition> sources) {
+        return sources.stream()
+                .map(source -> new FragmentAssignment.Source(
+                        source.id(), source.name(), deliveredRowCounts.getOrDefault(source.id(), 0L)))
+                .toList();
+    }
+
+    /** Returns the failure if another replica can take over, which it cannot after the first row. */
+    private @Nullable FragmentFailure tryRunLocalPart(LocalPart part) {
+        AtomicBoolean hasOutput = new AtomicBoolean();
+        try {
+            runLocalPart(part, StreamingSink.mapBatches(sinks, batch -> {
+                if (!hasOutput.get()) {
+                    hasOutput.set(true);
+                }
+                return batch;
+            }));
+            finishSources(part.sources);
+            return null;
+        } catch (LivemirrorException e) {
+            FragmentFailure failure = FragmentFailure.fromThrowable(e);
+            if (hasOutput.get() || part.sources.isEmpty() || failure.getKind() == FragmentFailure.Kind.QUERY_ERROR) {
+                throw e;
+            }
+            return failure;
+        }
+    }
+
+    /** Only a resumable fragment never reads a source again once its rows have arrived. */
+    private void finishSources(List<SourceDefinition> sources) {
+        if (fragment.isResumable()) {
+            for (SourceDefinition source : sources) {
+                finishedSourceIds.add(source.id());
+                snapshot.finishSource(source.id());
+            }
+        }
+    }
+
+    private void runLocalPart(LocalPart part, Supplier<BatchSink> sinkFactory) {
+        FragmentRunner runner = new FragmentRunner(
+                fragment,
+                part.assignment,
+                part.pins,
+                runtime.createFragmentRuntime(node.createCacheRefresher(part.assignment.standbySources())));
+        if (part.assignment.sources().stream().anyMatch(source -> source.deliveredRowCount() > 0)) {
+            BatchSink sink = sinkFactory.get();
+            runner.runOrdered((_, batch) -> sink.accept(batch));
+            sink.finish();
+        } else {
+            runner.runUnordered(null, sinkFactory);
+        }
+        importCounters(runner.exportCounters());
+    }
+
+    private void receiveResults() {
+        while (!attempts.isEmpty()) {
+            for (RemoteFragment remote : group.waitForProgress()) {
+                Attempt attempt = attempts.get(remote);
+                if (attempt != null) {
+                    consumeProgress(attempt);
+                }
+            }
+            if (group.takeHedgeSignal()) {
+                startHedges();
+            }
+        }
+    }
+
+    private void consumeProgress(Attempt attempt) {
+        RemoteFragment.Progress progress = attempt.remote.takeProgress(attempt.windowMemory);
+        List<Batch> streamedBatches = new ArrayList<>();
+        for (ByteBuffer entries : progress.results()) {
+            while (entries.hasRemaining()) {
+                consumeEntry(attempt, entries.getInt(), FragmentCodec.readPart(entries), streamedBatches);
+            }
+            context.yieldToScheduler();
+        }
+        if (!streamedBatches.isEmpty()) {
+            attempt.hasDeliveredRows = true;
+            cancelHedges(attempt);
+            replicas.recordProgress(attempt.remote.getNodeId());
+            context.runPipeline(MorselSource.ofBatches(streamedBatches), getSinks(attempt));
+        }
+        FragmentFailure failure = progress.failure();
+        if (failure != null || progress.isComplete()) {
+            endAttempt(attempt);
+        }
+        if (attempt.hedged != null) {
+            advanceHedge(attempt, attempt.hedged, failure != null);
+        } else if (failure != null) {
+            cancelHedges(attempt);
+            restartAttempt(attempt, failure);
+        } else if (isStage) {
+            advanceStage(attempt, progress.isComplete());
+        } else if (attempt.canRestart && progress.isComplete()) {
+            deliverHeldRows(attempt);
+            finishSources(attempt.sources);
+        } else if (attempt.canRestart) {
+            limitHeldRows(attempt, List.of(attempt));
+        }
+    }
+
+    private void consumeEntry(Attempt attempt, int tag, ByteBuffer content, List<Batch> streamedBatches) {
+        if (tag == MessageType.COUNTERS_TAG) {
+            importCounters(FragmentCodec.decodeCounters(content));
+            return;
+        }
+        if (tag == MessageType.COST_TAG) {
+            runtime.task().recordRemoteCost(content.getLong());
+            runtime.task().recordScannedRows(content.hasRemaining() ? content.getLong() : 0);
+            return;
+        }
+        if (tag == MessageType.ROW_SLICE_TAG) {
+            consumeRowSlice(attempt, content, streamedBatches);
+            return;
+        }
+        Batch batch = BatchCodec.decodeBatch(content);
+        if (tag != MessageType.UNORDERED_BATCH_TAG && attempt.hedged == null) {
+            if (!deliveredRowCounts.containsKey(tag)) {
+                finishSources(attempt.sources.stream()
+                        .takeWhile(source -> source.id() != tag)
+                        .toList());
+            }
+            deliveredRowCounts.merge(tag, (long) batch.rowCount(), Long::sum);
+            streamedBatches.add(batch);
+        } else if (attempt.canRestart) {
+            attempt.heldRows.addBatch(batch, content.remaining());
+        } else {
+            streamedBatches.add(batch);
+        }
+    }
+
+    private void consumeRowSlice(Attempt attempt, ByteBuffer slice, List<Batch> streamedBatches) {
+        int batchTag = slice.getInt();
+        int rowNumber = slice.getInt();
+        int length = slice.getInt();
+        ByteBuffer row = attempt.incompleteRows.computeIfAbsent(rowNumber, _ -> {
+            ThreadBudget.holdBytes(length);
+            return ByteBuffer.allocate(length);
+        });
+        if (!row.put(slice).hasRemaining()) {
+            attempt.incompleteRows.remove(rowNumber);
+            ThreadBudget.reserveForVector(length, 1);
+            consumeEntry(attempt, batchTag, row.flip(), streamedBatches);
+            ThreadBudget.holdBytes(-length);
+        }
+    }
+
+    private void restartAttempt(Attempt attempt, FragmentFailure failure) {
+        attempt.heldRows.close();
+        if (attempt.canRestart) {
+            restartSources(attempt.remote.getNodeId(), attempt.sources, failure);
+            return;
+        }
+        try (DeliveredRows deliveredRows = attempt.deliveredRows;
+                RowBuffer rows = new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context)) {
+            if (deliveredRows == null || !deliveredRows.hasAllRows()) {
+                throw failure.getError();
+            }
+            recordFailure(attempt.remote.getNodeId(), attempt.sources, failure);
+            new GatherExecution(query, gather, fragment, context, rows::createSink)
+                    .produceRows(isStage ? listSources() : attempt.sources);
+            MorselSource remainingRows = deliveredRows.findRemainingRows(rows);
+            if (remainingRows == null) {
+                throw new LivemirrorException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "node %d failed after a part of a large result, and another run gave other rows; run the statement again (%s)"
+                                .formatted(attempt.remote.getNodeId(), failure.getMessage()));
+            }
+            context.runPipeline(remainingRows, sinks);
+        }
+    }
+
+    private void restartSources(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
+        recordFailure(failedNodeId, sources, failure);
+        startSources(
+                isStage
+                        ? listSources()
+                        : sources.stream()
+                                .filter(source -> !finishedSourceIds.contains(source.id()))
+                                .toList());
+    }
+
+    private void recordFailure(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
+        stageAttempts.forEach(this::discardAttempt);
+        stageAttempts.clear();
+        runtime.task().throwIfCancelled();
+        replicas.recordFailure(failedNodeId, sources, failure);
+        if (failure.getKind() == FragmentFailure.Kind.UNAVAILABLE) {
+            remoteFragments.recordSilence(failedNodeId);
+        }
+        context.addCounter("Fragments restarted", 1);
+    }
+
+    private void importCounters(List<Map<String, Long>> fragmentCounters) {
+        PlanCounters counters = runtime.counters();
+        if (counters != null) {
+            counters.importFragment(gather, fragment, fragmentCounters);
+        }
+    }
+}

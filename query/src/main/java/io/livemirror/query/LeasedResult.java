@@ -1,0 +1,43 @@
+package io.livemirror.query;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.scheduler.QueryUsage;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** A result whose reader runs {@code leaseConfirmation} after the first row exists, and before a client sees it. */
+record LeasedResult(QueryResult rows, Runnable leaseConfirmation) implements QueryResult {
+    @Override
+    public OptionalLong waitForSnapshot() {
+        OptionalLong timestampMicros = rows.waitForSnapshot();
+        leaseConfirmation.run();
+        return timestampMicros;
+    }
+
+    @Override
+    public @Nullable Batch readBatch() {
+        return rows.readBatch();
+    }
+
+    @Override
+    public PlanStatistics getStatistics() {
+        return rows.getStatistics();
+    }
+
+    @Override
+    public QueryUsage takeUsage() {
+        return rows.takeUsage();
+    }
+
+    @Override
+    public void cancel(LivemirrorException cause) {
+        rows.cancel(cause);
+    }
+
+    @Override
+    public void close() {
+        rows.close();
+    }
+}

@@ -1,0 +1,24 @@
+package io.livemirror.query;
+
+import io.livemirror.cluster.source.pin.PinStatus;
+import io.livemirror.execution.memory.MemoryPool;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Runs plans over the cluster, each at one snapshot. Thread-safe. */
+public interface QueryGateway {
+    /** Starts a query without blocking. Every failure, a refused snapshot too, is thrown by the result's methods. */
+    QueryResult startQuery(QueryRequest request);
+
+    /** Returns a snapshot for a REPEATABLE READ transaction. The first query that uses it chooses its timestamp. */
+    TransactionSnapshot createTransactionSnapshot();
+
+    /** Returns the snapshots that are pinned on this node by a lease. Short queries do not take one. */
+    List<PinStatus> listPins();
+
+    /** Returns the node's budget for queries, against which sessions reserve their long values too. */
+    MemoryPool getMemoryPool();
+
+    /** Returns the oldest definition version with which a transaction or cursor holds {@code timestampMicros}, if any does. */
+    OptionalLong findLeasedDefinitionVersion(long timestampMicros);
+}

@@ -1,0 +1,37 @@
+package io.livemirror.query;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.plan.PlanStatistics;
+import io.livemirror.execution.scheduler.QueryUsage;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a running query. A bounded number is buffered; the query pauses, with its snapshot pinned, until the
+ * reader continues. Blocking methods throw the query's {@link LivemirrorException}.
+ */
+public interface QueryResult extends AutoCloseable {
+    /**
+     * Blocks until the first batch or the end, and returns the snapshot's timestamp. It is empty if the plan reads no
+     * mirrored table and does not call {@code snapshot_timestamp()}.
+     */
+    OptionalLong waitForSnapshot();
+
+    /** Blocks for the next batch, which is not empty and belongs to the caller. Returns null at the end. */
+    @Nullable
+    Batch readBatch();
+
+    /** Returns the counters of an analyzed query, after {@link #readBatch} has returned null. */
+    PlanStatistics getStatistics();
+
+    /** Returns the usage since the previous call. */
+    QueryUsage takeUsage();
+
+    /** Stops the query and makes the blocking methods throw {@code cause}. Any thread may call it. */
+    void cancel(LivemirrorException cause);
+
+    /** Stops the query if it is still running. It does not block. */
+    @Override
+    void close();
+}

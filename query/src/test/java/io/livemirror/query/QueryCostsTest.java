@@ -1,0 +1,19 @@
+package io.livemirror.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class QueryCostsTest {
+    @Test
+    void slowRunsRaiseOnlyTheCostOfAPlanThatReadsManyRows() {
+        QueryCosts costs = new QueryCosts();
+        LongStream.of(2, 300, 200).forEach(costNanos -> costs.recordCost(QueryTestBase.ALL_ROWS, true, costNanos));
+        costs.recordCost(QueryTestBase.ALL_ROWS, false, 1);
+        assertThat(costs.predictCostNanos(QueryTestBase.ALL_ROWS, true, _ -> 10_000))
+                .isEqualTo(2);
+        assertThat(costs.predictCostNanos(QueryTestBase.ALL_ROWS, true, _ -> 10_000_000))
+                .isEqualTo(200);
+    }
+}

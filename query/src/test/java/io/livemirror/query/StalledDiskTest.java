@@ -1,0 +1,119 @@
+package io.livemirror.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.IoClass;
+import io.livemirror.core.io.IoScheduler;
+import io.livemirror.execution.plan.PlanNode;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** A node answers polls, while its scans and its disk probe block. */
+final class StalledDiskTest extends QueryTestBase {
+    @Test
+    void blockedFragmentMovesOnceAnotherReplicaIsReachable() throws IOException, InterruptedException {
+        cluster.insertRows(1000, 10, 0);
+        Path pipe = blockDiskProbe(2);
+        CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+        cluster.interceptScans(2, 2, rowGroups -> {
+            stallEnd.join();
+            return rowGroups;
+        });
+        cluster.unreachableNodeIds.add(3);
+        cluster.network.sentMessages.clear();
+        try (QueryResult result = startQuery(ALL_ROWS)) {
+            // The gateway polls once a tick, so the probe has timed out by then.
+            waitUntil(() -> countMessages(MessageType.RESULT) > 5 * QueryService.TICKS_PER_SECOND);
+            assertThat(countMessages(MessageType.FAILURE)).isZero();
+
+            cluster.unreachableNodeIds.clear();
+            waitUntil(() -> countMessages(MessageType.FAILURE) > 0);
+            assertIdRange(result, 30);
+        } finally {
+            stallEnd.complete(true);
+            new RandomAccessFile(pipe.toFile(), "rw").close();
+        }
+    }
+
+    @Test
+    void fragmentMovesWhileItsDownloadIsStalled() throws InterruptedException {
+        cluster.insertRows(1000, 10, 0);
+        CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+        cluster.interceptScans(2, 2, rowGroups -> {
+            IoScheduler.DOWNLOADS.runRequest(1, stallEnd::join);
+            return rowGroups;
+        });
+        cluster.network.sentMessages.clear();
+        try (QueryResult result = startQuery(ALL_ROWS)) {
+            waitUntil(() -> countMessages(MessageType.FAILURE) > 0);
+            assertIdRange(result, 30);
+        } finally {
+            stallEnd.complete(true);
+        }
+    }
+
+    @Test
+    void fragmentLeavesEachNodeOnceWhileAllDownloadsAreStalled() throws InterruptedException {
+        cluster.insertRows(1000, 10, 0);
+        CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+        AtomicInteger attemptCount = new AtomicInteger();
+        for (int nodeId : List.of(2, 3)) {
+            cluster.interceptScans(nodeId, 2, rowGroups -> {
+                attemptCount.incrementAndGet();
+                IoScheduler.DOWNLOADS.runRequest(1, () -> IoClass.runBlocking(stallEnd::join));
+                return rowGroups;
+            });
+        }
+        cluster.network.sentMessages.clear();
+        try (QueryResult result = startQuery(ALL_ROWS)) {
+            // The gateway polls once a tick, so node 2's second attempt has been blocked for over 3 s by then.
+            waitUntil(() -> countMessages(MessageType.RESULT) > 8 * QueryService.TICKS_PER_SECOND);
+            assertThat(attemptCount).hasValue(3);
+            stallEnd.complete(true);
+            assertIdRange(result, 30);
+        } finally {
+            stallEnd.complete(true);
+        }
+    }
+
+    @Test
+    void blockedGatewayFailsItsQueryButNotAnIdleCursor() throws IOException, InterruptedException {
+        cluster.insertRows(1000, 10_000, 400);
+        QueryResult cursor = startQuery(new PlanNode.Gather(SCAN, List.of("source_2"), false));
+        cursor.waitForSnapshot();
+        Path pipe = blockDiskProbe(1);
+        CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+        cluster.interceptScans(1, 1, rowGroups -> {
+            stallEnd.join();
+            return rowGroups;
+        });
+        try (QueryResult result = startQuery(new PlanNode.Gather(SCAN, List.of("source_1"), false))) {
+            assertFails(result, SqlState.IO_ERROR, "node 1 has stalled", "another node");
+        } finally {
+            stallEnd.complete(true);
+            new RandomAccessFile(pipe.toFile(), "rw").close();
+        }
+        assertThat(readIds(cursor)).hasSize(10_000);
+    }
+
+    /** Opening a named pipe for writing blocks until it has a reader. */
+    private Path blockDiskProbe(int nodeId) throws IOException, InterruptedException {
+        Path pipe = Files.createDirectories(cluster.getSpillDirectory(nodeId)).resolve(DiskProbe.FILE_NAME);
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        return pipe;
+    }
+
+    private long countMessages(MessageType type) {
+        return cluster.network.sentMessages.stream()
+                .filter(message -> message.senderId() == 2 && message.type() == type)
+                .count();
+    }
+}
