@@ -103,6 +103,7 @@ goal of 15 ms. With `--sources 200`, a single run failed with a p99 lag of 106 m
 | ad9978f3 | 1.8 M, 4g | 60 | 3 | No | 44, infinite | 12.4 | 94 (51, 34, 8) | Keeps up. The pool loads 2,190 bytes per change, and the collector uses 5 cores. |
 | aa7c548f | 3.5 M | 120 | 6, 10, 1 | Yes, 3 times | p99 33, 40, 37 | 4.11, 4.33, 4.00 | 71 (49, 21, 0) | Cores: replay 4.7, queries 4.1, ingest 1.1, log 1.1, storage 0.8 |
 | 137332f8 | The same, alternating | 120 | 61, 4, 2 | No, 3 times | p99 199, 148, 149 | 6.38, 6.40, 6.45 | 183, 188, 187 | |
+| cc375522 | 3.5 M | 300 | 33, 3, 3 | Yes, 3 times | p99 41.8, 40.5, 42.7 | 4.71, 4.46, 4.45 | 74 | Analysts' p99 603, 475 and 555 ms; 44, 52 and 59 refusals |
 
 `livemirror lookups` on e868292f, once, with a wait of 122 s:
 

@@ -306,6 +306,7 @@ public final class SnapshotRules {
         }
     }
 
+    /** Formats a snapshot timestamp for an error message. */
     public static String formatTimestamp(long micros) {
         return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
     }
