@@ -1,5 +1,7 @@
 package io.livemirror.catalog;
 
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -242,6 +244,13 @@ public final class CatalogEditor {
     /** Records the release of a node that is starting, or throws if it cannot run in this cluster. */
     public void registerFeatures(int nodeId, FeatureRange supported) {
         features = features.withNode(nodeId, supported, nodes.keySet());
+        NodeDefinition node = nodes.get(nodeId);
+        if (node != null && node.scanWorker() && !features.hasLevel3()) {
+            throw new LivemirrorException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "scan_worker needs feature level 3, and the cluster has %d; upgrade the other nodes first"
+                            .formatted(features.clusterLevel()));
+        }
     }
 
     public void removeNode(int nodeId) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryLimitBytes the query's limit on each node, or 0 for the node's default
  * @param processId of the session, for {@code system.pins}, or 0 if there is none
  * @param isAnalyzed whether to collect {@link QueryResult#getStatistics}
+ * @param stripeRowCount {@code scan_stripe_rows}, or 0 to scan each source on one replica
  */
 public record QueryRequest(
         PlanNode plan,
@@ -34,4 +35,32 @@ public record QueryRequest(
         boolean isAggregateCacheEnabled,
         long memoryLimitBytes,
         int processId,
-        boolean isAnalyzed) {}
+        boolean isAnalyzed,
+        long stripeRowCount) {
+    public QueryRequest(
+            PlanNode plan,
+            Catalog catalog,
+            EvaluationContext evaluationContext,
+            Function<String, List<Batch>> virtualTables,
+            SnapshotOptions snapshotOptions,
+            IntToLongFunction estimatedRowCounts,
+            @Nullable TransactionSnapshot transactionSnapshot,
+            boolean isAggregateCacheEnabled,
+            long memoryLimitBytes,
+            int processId,
+            boolean isAnalyzed) {
+        this(
+                plan,
+                catalog,
+                evaluationContext,
+                virtualTables,
+                snapshotOptions,
+                estimatedRowCounts,
+                transactionSnapshot,
+                isAggregateCacheEnabled,
+                memoryLimitBytes,
+                processId,
+                isAnalyzed,
+                0);
+    }
+}

@@ -111,7 +111,11 @@ public final class SystemTables {
                 .setValue("node_id", node.id())
                 .setValue(
                         "state",
-                        health == null ? "down" : node.gatewayOnly() ? "gateway" : node.draining() ? "draining" : "up")
+                        health == null
+                                ? "down"
+                                : node.scanWorker()
+                                        ? "scan worker"
+                                        : node.gatewayOnly() ? "gateway" : node.draining() ? "draining" : "up")
                 .setValue("host", node.host())
                 .setValue("sql_port", node.sqlPort())
                 .setValue("ingest_port", node.ingestPort())

@@ -59,6 +59,11 @@ public final class Settings {
             SettingType.ROW_COUNT,
             String.valueOf(Distributor.DEFAULT_MIN_EXCHANGE_ROW_COUNT),
             "The estimated rows from which a join, grouping or window finishes on all nodes.");
+    public static final Setting<Long> SCAN_STRIPE_ROWS = define(
+            "scan_stripe_rows",
+            SettingType.ROW_COUNT,
+            "1048576",
+            "The row ids in each stripe of a long scan; 0 keeps a source's scan on one replica.");
     public static final Setting<Long> QUERY_MEMORY_LIMIT = define(
             "query_memory_limit",
             SettingType.BYTE_COUNT,

@@ -37,6 +37,12 @@ final class ClusterCommand {
                     @Nullable
                     Integer nodeCount,
             @Option(
+                            names = "--scan-workers",
+                            paramLabel = "COUNT",
+                            description = "How many further nodes hold no replica and run the long scans. Initially 0.")
+                    @Nullable
+                    Integer scanWorkerCount,
+            @Option(
                             names = "--base-port",
                             paramLabel = "PORT",
                             description = "Node 1's SQL port, and the first of 100 ports. Initially 5440.")
@@ -57,9 +63,10 @@ final class ClusterCommand {
                         NodeConfig.DEFAULT_SQL_PORT,
                         NodeConfig.DEFAULT_MEMORY));
         List<NodeStatus> nodes = cluster.start(new LocalClusterOptions(
-                requireNonNullElse(nodeCount, previous.nodeCount()),
-                requireNonNullElse(basePort, previous.basePort()),
-                requireNonNullElse(memory, previous.memory())));
+                        requireNonNullElse(nodeCount, previous.nodeCount()),
+                        requireNonNullElse(basePort, previous.basePort()),
+                        requireNonNullElse(memory, previous.memory()))
+                .withScanWorkerCount(requireNonNullElse(scanWorkerCount, previous.scanWorkerCount())));
         printNodes(nodes);
         NodeStatus first = nodes.getFirst();
         System.out.printf("%nSQL:     psql -h %s -p %d -U livemirror%n", NodeConfig.LOOPBACK_HOST, first.sqlPort());
@@ -98,7 +105,7 @@ final class ClusterCommand {
         for (NodeStatus node : nodes) {
             table.addRow(List.of(
                     node.id(),
-                    node.running() ? "running" : "stopped",
+                    (node.running() ? "running" : "stopped") + (node.scanWorker() ? " (scan worker)" : ""),
                     node.pid() == null ? "" : node.pid(),
                     node.sqlPort(),
                     node.ingestPort(),

@@ -117,6 +117,7 @@ public record NodeConfig(
                 query_threads = %d
                 zone = "%s"
                 gateway_only = %b
+                scan_worker = %b
                 listen_host = "%s"
                 advertised_host = "%s"
                 sql_port = %d
@@ -135,6 +136,7 @@ public record NodeConfig(
                         queryThreadCount,
                         node.zone(),
                         node.gatewayOnly(),
+                        node.scanWorker(),
                         listenHost,
                         node.host(),
                         node.sqlPort(),
@@ -184,7 +186,8 @@ public record NodeConfig(
                 table.getInteger("peer_port", 1, MAX_PORT, sqlPort + 3),
                 table.getString("zone", ""),
                 false,
-                table.getBoolean("gateway_only", false));
+                table.getBoolean("gateway_only", false),
+                table.getBoolean("scan_worker", false));
         if (IntStream.of(sqlPort, node.ingestPort(), node.httpPort(), node.peerPort())
                         .distinct()
                         .count()

@@ -1,5 +1,6 @@
 package io.livemirror.server.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.management.OperatingSystemMXBean;
 import io.livemirror.core.error.LivemirrorException;
@@ -26,7 +27,12 @@ import org.jspecify.annotations.Nullable;
 /** Starts, inspects and stops the node processes of a cluster in one directory, from any process. */
 public final class LocalCluster {
     /** The contents of {@code cluster.json}. */
-    private record StoredOptions(int formatVersion, int nodeCount, int basePort, String memory) {}
+    private record StoredOptions(
+            int formatVersion,
+            int nodeCount,
+            int basePort,
+            String memory,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int scanWorkerCount) {}
 
     private interface LockedAction {
         void run() throws IOException;
@@ -35,6 +41,9 @@ public final class LocalCluster {
     static final String SECURITY_DIRECTORY = "security";
 
     private static final int FORMAT_VERSION = 1;
+    /** The version of a cluster that has scan workers. */
+    private static final int SCAN_WORKER_FORMAT_VERSION = 2;
+
     private static final ObjectMapper MAPPER = new ObjectMapper();
     /** A file lock excludes only other processes. */
     private static final Object PROCESS_LOCK = new Object();
@@ -54,11 +63,12 @@ public final class LocalCluster {
             return startOptions;
         }
         StoredOptions stored = MAPPER.readValue(optionsFile.toFile(), StoredOptions.class);
-        if (stored.formatVersion() != FORMAT_VERSION) {
+        if (stored.formatVersion() != FORMAT_VERSION && stored.formatVersion() != SCAN_WORKER_FORMAT_VERSION) {
             throw new IOException("%s has format version %d, and this release reads version %d"
-                    .formatted(optionsFile, stored.formatVersion(), FORMAT_VERSION));
+                    .formatted(optionsFile, stored.formatVersion(), SCAN_WORKER_FORMAT_VERSION));
         }
-        return new LocalClusterOptions(stored.nodeCount(), stored.basePort(), stored.memory());
+        return new LocalClusterOptions(stored.nodeCount(), stored.basePort(), stored.memory())
+                .withScanWorkerCount(stored.scanWorkerCount());
     }
 
     /** Starts each node that is not running, and returns when all accept SQL, also those that another command starts. */
@@ -69,8 +79,19 @@ public final class LocalCluster {
         checkMemory(
                 options,
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+        LocalClusterOptions previous = findOptions();
         runLocked(() -> storeOptions(options));
-        startNodes(listNodes());
+        if (previous != null) {
+            stopNodes(
+                    IntStream.rangeClosed(1, previous.getProcessCount())
+                            .filter(id -> previous.isScanWorker(id) && !options.isScanWorker(id))
+                            .mapToObj(id -> new LocalNode(directory, id, previous))
+                            .toList(),
+                    false);
+        }
+        // A scan worker needs the feature level that the other nodes raise when they start after an upgrade.
+        startNodes(listNodes().subList(0, options.nodeCount()));
+        startNodes(listNodes().subList(options.nodeCount(), options.getProcessCount()));
         return getStatus();
     }
 
@@ -89,8 +110,12 @@ public final class LocalCluster {
         Path temporaryFile = directory.resolve("cluster.json.tmp");
         Files.write(
                 temporaryFile,
-                MAPPER.writeValueAsBytes(
-                        new StoredOptions(FORMAT_VERSION, options.nodeCount(), options.basePort(), options.memory())),
+                MAPPER.writeValueAsBytes(new StoredOptions(
+                        options.scanWorkerCount() == 0 ? FORMAT_VERSION : SCAN_WORKER_FORMAT_VERSION,
+                        options.nodeCount(),
+                        options.basePort(),
+                        options.memory(),
+                        options.scanWorkerCount())),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);
@@ -141,13 +166,14 @@ public final class LocalCluster {
 
     /** A node commits its whole heap when it starts, so heaps that exceed the machine's memory would exhaust it. */
     static void checkMemory(LocalClusterOptions options, long machineBytes) {
-        long heapBytes = options.nodeCount()
+        long heapBytes = options.getProcessCount()
                 * MemoryLayout.divide(NodeConfig.parseMemory(options.memory())).heapBytes();
         if (heapBytes > machineBytes) {
             throw new LivemirrorException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "%d nodes with --memory %s need %dm to start, and this machine has %dm; lower --memory"
-                            .formatted(options.nodeCount(), options.memory(), heapBytes >> 20, machineBytes >> 20));
+                            .formatted(
+                                    options.getProcessCount(), options.memory(), heapBytes >> 20, machineBytes >> 20));
         }
     }
 
@@ -216,7 +242,7 @@ public final class LocalCluster {
         if (options == null) {
             throw createRefusal("does not exist; create it with `livemirror cluster start`");
         }
-        return IntStream.rangeClosed(1, options.nodeCount())
+        return IntStream.rangeClosed(1, options.getProcessCount())
                 .mapToObj(id -> new LocalNode(directory, id, options))
                 .toList();
     }

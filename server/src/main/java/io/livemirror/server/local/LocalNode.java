@@ -64,6 +64,7 @@ final class LocalNode {
                 id,
                 pid,
                 pid != null,
+                options.isScanWorker(id),
                 sqlPort,
                 sqlPort + 1,
                 sqlPort + 2,
@@ -205,6 +206,9 @@ final class LocalNode {
     private int computeQueryThreadCount() {
         String cpuList = options.cpuLists().get(id);
         int coreCount = cpuList == null ? Runtime.getRuntime().availableProcessors() : cpuList.split(",", -1).length;
+        if (options.isScanWorker(id)) {
+            return cpuList == null ? Math.ceilDiv(coreCount, options.scanWorkerCount()) : coreCount;
+        }
         return Math.ceilDiv(coreCount, Math.ceilDiv(2 * options.nodeCount(), 3));
     }
 
@@ -216,6 +220,9 @@ final class LocalNode {
         config.put("sql_port", options.getSqlPort(id));
         config.put("memory", options.memory());
         config.put("query_threads", computeQueryThreadCount());
+        if (options.isScanWorker(id)) {
+            config.put("scan_worker", true);
+        }
         if (options.usesTls()) {
             config.put("security_directory", "../" + LocalCluster.SECURITY_DIRECTORY);
         }

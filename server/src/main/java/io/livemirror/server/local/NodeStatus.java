@@ -13,6 +13,7 @@ public record NodeStatus(
         int id,
         @Nullable Long pid,
         boolean running,
+        boolean scanWorker,
         int sqlPort,
         int ingestPort,
         int httpPort,
