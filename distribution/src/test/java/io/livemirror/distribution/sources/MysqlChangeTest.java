@@ -118,6 +118,43 @@ class MysqlChangeTest extends SourceTestBase {
     }
 
     @Test
+    void implicitCopyReloadsSessionDependentColumns() throws Exception {
+        shard.execute(
+                "ALTER TABLE item ADD due timestamp NULL DEFAULT '2020-01-01', ADD due_hour int AS (hour(due)) STORED");
+        waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, due_hour FROM item"));
+        int offsetHours = 0;
+        for (String script : List.of(
+                "ALTER TABLE item ADD CHECK (amount > 0)",
+                "SET old_alter_table = ON; CREATE INDEX by_amount USING BTREE ON item (amount)",
+                "SET old_alter_table = ON; OPTIMIZE TABLE item",
+                "DROP INDEX by_amount ON item ALGORITHM = COPY")) {
+            List<String> oldRows = shard.queryRows("SELECT max(due_hour) FROM item");
+            shard.execute("SET time_zone = '+0%d:00'; %s".formatted(++offsetHours, script));
+            assertThat(shard.queryRows("SELECT max(due_hour) FROM item"))
+                    .as(script)
+                    .isNotEqualTo(oldRows);
+            assertEqualAfterLoad(shard, "SELECT id, due_hour FROM item");
+        }
+
+        shard.execute(
+                "CREATE INDEX by_amount ON item (amount) LOCK = NONE ALGORITHM = INPLACE; ALTER TABLE item DROP INDEX by_amount, ALGORITHM = INPLACE");
+        assertThat(queryMirror("SELECT id FROM item")).hasSize(ROW_COUNT);
+
+        shard.execute("ALTER TABLE item ADD due_day date AS (date(due)) VIRTUAL");
+        waitForError(shard, "virtual column \"due_day\", whose value depends on each session's time zone");
+        assertThatThrownBy(() -> queryMirror("TABLE item")).hasMessageContaining("is incomplete");
+    }
+
+    @Test
+    void independentGeneratedColumnsNeedNoReload() throws Exception {
+        shard.execute(
+                "ALTER TABLE item ADD due timestamp NULL, ADD is_open int AS (if(due IS NULL, 1, NULL)), ADD code text AS (concat(upper(label), amount * 2)) STORED");
+        waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, is_open, code FROM item"));
+        shard.execute("ALTER TABLE item ADD CHECK (amount > 0); OPTIMIZE TABLE item");
+        assertThat(queryMirror("SELECT code FROM item")).hasSize(ROW_COUNT);
+    }
+
+    @Test
     void xaTransactionCountsAtItsCommit() throws Exception {
         String prepare =
                 "XA START '%1$d'; UPDATE item SET amount = amount + 1000 WHERE id = %1$d; XA END '%1$d'; XA PREPARE '%1$d'";

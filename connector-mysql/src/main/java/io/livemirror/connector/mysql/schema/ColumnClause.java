@@ -59,6 +59,7 @@ final class ColumnClause {
                 isAutoIncrement,
                 isAutoIncrement || hasClockDefault || defaultLiteral != null,
                 false,
+                false,
                 missingValue);
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DdlInterpreter {
     private static final Set<String> HARMLESS_VERBS =
-            Set.of("GRANT", "REVOKE", "FLUSH", "ANALYZE", "OPTIMIZE", "SET", "INSTALL", "UNINSTALL");
+            Set.of("GRANT", "REVOKE", "FLUSH", "ANALYZE", "SET", "INSTALL", "UNINSTALL");
 
     /** Stands for any table that is not followed. No table has an empty name. */
     private static final String UNFOLLOWED = "";
@@ -87,10 +87,33 @@ public final class DdlInterpreter {
             }
             case "TRUNCATE", "TRUNCATE TABLE" -> truncatedTable = tables.get(readTableName(tokens));
             case "DROP" -> dropObject();
-            // InnoDB ignores REPAIR TABLE.
-            case "CREATE", "ALTER", "RENAME", "REPAIR TABLE" -> {}
+            case "OPTIMIZE TABLE", "REPAIR TABLE" -> tokens.splitAtCommas().forEach(this::rebuildTable);
+            case "CREATE" -> createObject();
+            case "ALTER", "RENAME" -> {}
             default -> SqlTokens.requireSyntax(HARMLESS_VERBS.contains(verb));
         }
+    }
+
+    private void createObject() {
+        if (Set.of("UNIQUE", "FULLTEXT", "SPATIAL").contains(tokens.peekKeyword())) {
+            tokens.readToken();
+        }
+        if (tokens.acceptKeywords("INDEX")) {
+            while (!tokens.acceptKeywords("ON")) {
+                tokens.readToken();
+            }
+            rebuildTable(tokens);
+        }
+    }
+
+    /** Follows a statement that the server runs as an ALTER TABLE which keeps the columns. {@code source} starts with the table's name. */
+    private void rebuildTable(SqlTokens source) {
+        tables.computeIfPresent(readTableName(source), (name, table) -> {
+            TableAlteration alteration = new TableAlteration(table, statement.mode());
+            alteration.applyIndexOptions(source);
+            // A pending table can have columns that are not known yet.
+            return pendingNames.contains(name) ? table.withReload() : alteration.buildTable();
+        });
     }
 
     private void dropObject() {
@@ -100,9 +123,14 @@ public final class DdlInterpreter {
                 tables.clear();
                 pendingNames.clear();
             }
-        } else if (tokens.acceptKeywords("INDEX") && tokens.readName().equalsIgnoreCase("PRIMARY")) {
+        } else if (tokens.acceptKeywords("INDEX")) {
+            boolean isPrimary = tokens.readName().equalsIgnoreCase("PRIMARY");
             tokens.requireKeywords("ON");
-            markUnknown(readTableName(tokens));
+            if (isPrimary) {
+                markUnknown(readTableName(tokens));
+            } else {
+                rebuildTable(tokens);
+            }
         }
     }
 

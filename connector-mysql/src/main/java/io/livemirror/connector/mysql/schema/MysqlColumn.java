@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number see {@link PublishedColumn#number}
  * @param hasDefault whether an insert that omits it can store a value other than NULL
+ * @param dependsOnSession whether it is generated, and a copy of its table by another session can give it other values
  * @param missingValue see {@link PublishedColumn#missingValue}
  */
 public record MysqlColumn(
@@ -18,15 +19,37 @@ public record MysqlColumn(
         boolean isAutoIncrement,
         boolean hasDefault,
         boolean isGenerated,
+        boolean dependsOnSession,
         @Nullable String missingValue) {
     MysqlColumn withName(String newName) {
         return new MysqlColumn(
-                number, newName, type, isNullable, isAutoIncrement, hasDefault, isGenerated, missingValue);
+                number,
+                newName,
+                type,
+                isNullable,
+                isAutoIncrement,
+                hasDefault,
+                isGenerated,
+                dependsOnSession,
+                missingValue);
     }
 
     MysqlColumn withIdentity(int newNumber, @Nullable String newMissingValue) {
         return new MysqlColumn(
-                newNumber, name, type, isNullable, isAutoIncrement, hasDefault, isGenerated, newMissingValue);
+                newNumber,
+                name,
+                type,
+                isNullable,
+                isAutoIncrement,
+                hasDefault,
+                isGenerated,
+                dependsOnSession,
+                newMissingValue);
+    }
+
+    MysqlColumn withSessionDependency() {
+        return new MysqlColumn(
+                number, name, type, isNullable, isAutoIncrement, hasDefault, isGenerated, true, missingValue);
     }
 
     PublishedColumn toPublishedColumn() {

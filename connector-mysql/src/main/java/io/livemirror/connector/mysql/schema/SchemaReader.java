@@ -31,7 +31,7 @@ public final class SchemaReader {
         Map<String, List<List<String>>> engines =
                 queryByTable("engine", "tables", "table_schema", "AND table_type = 'BASE TABLE'");
         Map<String, List<List<String>>> columns = queryByTable(
-                "column_name, column_type, is_nullable, extra LIKE '%auto_increment%', column_default IS NOT NULL OR generation_expression <> '', generation_expression <> ''",
+                "column_name, column_type, is_nullable, extra LIKE '%auto_increment%', column_default IS NOT NULL OR generation_expression <> '', coalesce(generation_expression, ''), extra LIKE '%VIRTUAL GENERATED%'",
                 "columns", "table_schema", "ORDER BY ordinal_position");
         Map<String, List<List<String>>> keys = queryByTable(
                 "column_name", "statistics", "table_schema", "AND index_name = 'PRIMARY' ORDER BY seq_in_index");
@@ -63,12 +63,25 @@ public final class SchemaReader {
                             row.get(3).equals("YES"),
                             isAutoIncrement,
                             isAutoIncrement || row.get(5).equals("1"),
-                            row.get(6).equals("1"),
+                            !row.get(6).isEmpty(),
+                            false,
                             null));
                 } catch (SqlTokens.UnknownSyntaxException _) {
                     problem =
                             "has column \"%s\" of the unknown type %s; change that type, or add the table to excluded_tables"
                                     .formatted(row.get(1), row.get(2));
+                }
+            }
+            for (int index = 0; problem == null && index < parsedColumns.size(); index++) {
+                List<String> row = columns.getOrDefault(name, List.of()).get(index);
+                MysqlColumn column = parsedColumns.get(index);
+                GenerationExpression expression = new GenerationExpression(row.get(6), column, parsedColumns);
+                if (row.get(7).equals("1") && expression.dependsOnTimeZone()) {
+                    problem =
+                            "has virtual column \"%s\", whose value depends on each session's time zone; make it STORED, or add the table to excluded_tables"
+                                    .formatted(column.name());
+                } else if (column.isGenerated() && expression.dependsOnSession()) {
+                    parsedColumns.set(index, column.withSessionDependency());
                 }
             }
             tables.put(name, new MysqlTable(0, name, parsedColumns, keyNames, problem, 0, 0));

@@ -43,6 +43,7 @@ final class TableAlteration {
     private int maxColumnNumber;
     private boolean changesRows;
     private boolean isUnknown;
+    private String algorithm = "DEFAULT";
 
     TableAlteration(MysqlTable table, SqlMode mode) {
         this.table = table;
@@ -62,6 +63,17 @@ final class TableAlteration {
             parseClause(tokens);
         } catch (SqlTokens.UnknownSyntaxException _) {
             isUnknown = true;
+        }
+    }
+
+    /** Takes the algorithm from the rest of a CREATE INDEX or DROP INDEX. */
+    void applyIndexOptions(SqlTokens tokens) {
+        while (!tokens.isAtEnd()) {
+            switch (tokens.peekKeyword()) {
+                case "(" -> tokens.readGroup();
+                case "ALGORITHM" -> parseOptions(tokens);
+                default -> tokens.readToken();
+            }
         }
     }
 
@@ -93,7 +105,7 @@ final class TableAlteration {
                     keyNames,
                     table.problem(),
                     maxColumnNumber,
-                    table.reloadCount() + (changesRows ? 1 : 0));
+                    table.reloadCount() + (changesRows || mayRecomputeColumns() ? 1 : 0));
         } catch (SqlTokens.UnknownSyntaxException _) {
             isUnknown = true;
             return table;
@@ -176,13 +188,22 @@ final class TableAlteration {
             String option = tokens.acceptKeywords("CHARACTER", "SET") ? "CHARSET" : tokens.readKeyword();
             tokens.acceptKeywords("=");
             String value = tokens.readToken().text();
-            changesRows |= option.equals("ALGORITHM") && value.equalsIgnoreCase("COPY") && hasGeneratedColumn();
+            if (option.equals("ALGORITHM")) {
+                algorithm = value.toUpperCase(Locale.ROOT);
+            }
             SqlTokens.requireSyntax(
                     HARMLESS_OPTIONS.contains(option) || (option.equals("ENGINE") && value.equalsIgnoreCase("InnoDB")));
         }
     }
 
-    /** The server computes such a column again, from the new types and collations and in the session's time zone. */
+    /** The log does not show whether the server chose a copy, which a session's old_alter_table forces for any clause. */
+    private boolean mayRecomputeColumns() {
+        return !algorithm.equals("INSTANT")
+                && !algorithm.equals("INPLACE")
+                && table.columns().stream().anyMatch(MysqlColumn::dependsOnSession);
+    }
+
+    /** The server computes such a column again, from the new types and collations. */
     private boolean hasGeneratedColumn() {
         return table.columns().stream().anyMatch(MysqlColumn::isGenerated);
     }
