@@ -5,6 +5,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.ingest.IngestMessage;
 import io.livemirror.protocol.transport.Connectors;
+import io.livemirror.protocol.transport.HostResolver;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,6 +41,7 @@ final class Connector {
     private final CopyOnWriteArrayList<String> servers;
 
     Connector(ClientOptions options) {
+        HostResolver.limitJdkCache();
         this.options = options;
         tls = options.trustedCertificates() == null ? null : createTls(options.trustedCertificates());
         servers = new CopyOnWriteArrayList<>(options.servers());

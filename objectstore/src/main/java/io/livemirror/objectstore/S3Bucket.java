@@ -5,6 +5,7 @@ import io.livemirror.core.io.IoClass;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -14,9 +15,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.io.DirectBufferInputStream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -33,8 +36,10 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** The S3 requests of the object store, with the SDK's retries and errors as {@link IOException}s. */
 final class S3Bucket implements AutoCloseable {
@@ -46,6 +51,7 @@ final class S3Bucket implements AutoCloseable {
     private static final int MAX_CONNECTION_COUNT = 64;
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final int BAD_REQUEST = 400;
     private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -56,6 +62,7 @@ final class S3Bucket implements AutoCloseable {
 
     private final Duration socketTimeout;
     private final StallWatchdog watchdog = new StallWatchdog(STALL_TIMEOUT, this::sendProbe);
+    private volatile boolean requiresContentMd5;
 
     S3Bucket(S3Settings settings) {
         this(settings, SOCKET_TIMEOUT);
@@ -97,13 +104,39 @@ final class S3Bucket implements AutoCloseable {
             callUpload(key, () -> putParts(keyPrefix + key, content));
             return;
         }
-        callUpload(
-                key,
-                () -> client.putObject(
+        callUpload(key, () -> putObject(key, content, null));
+    }
+
+    private PutObjectResponse putObject(String key, MemorySegment content, @Nullable String ifNoneMatch) {
+        return sendContent(
+                content,
+                md5 -> client.putObject(
                         request -> request.bucket(settings.bucket())
                                 .key(keyPrefix + key)
+                                .ifNoneMatch(ifNoneMatch)
+                                .contentMD5(md5)
                                 .overrideConfiguration(limitUploadTime(content)),
                         createBody(content)));
+    }
+
+    /** A bucket with Object Lock refuses an upload without {@code Content-MD5}. For other buckets, it would only cost CPU time. */
+    private <T> T sendContent(MemorySegment content, Function<@Nullable String, T> request) {
+        if (!requiresContentMd5) {
+            try {
+                return request.apply(null);
+            } catch (S3Exception e) {
+                if (e.statusCode() != BAD_REQUEST) {
+                    throw e;
+                }
+            }
+        }
+        try {
+            T response = request.apply(Md5Utils.md5AsBase64(createStream(content)));
+            requiresContentMd5 = true;
+            return response;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private CompleteMultipartUploadResponse putParts(String fullKey, MemorySegment content) {
@@ -115,13 +148,16 @@ final class S3Bucket implements AutoCloseable {
             for (long offset = 0; offset < content.byteSize(); offset += PART_BYTES) {
                 int partNumber = parts.size() + 1;
                 MemorySegment part = content.asSlice(offset, Math.min(PART_BYTES, content.byteSize() - offset));
-                UploadPartResponse response = client.uploadPart(
-                        request -> request.bucket(settings.bucket())
-                                .key(fullKey)
-                                .uploadId(uploadId)
-                                .partNumber(partNumber)
-                                .overrideConfiguration(limitUploadTime(part)),
-                        createBody(part));
+                UploadPartResponse response = sendContent(
+                        part,
+                        md5 -> client.uploadPart(
+                                request -> request.bucket(settings.bucket())
+                                        .key(fullKey)
+                                        .uploadId(uploadId)
+                                        .partNumber(partNumber)
+                                        .contentMD5(md5)
+                                        .overrideConfiguration(limitUploadTime(part)),
+                                createBody(part)));
                 parts.add(CompletedPart.builder()
                         .partNumber(partNumber)
                         .eTag(response.eTag())
@@ -144,14 +180,7 @@ final class S3Bucket implements AutoCloseable {
 
     boolean putIfAbsent(String key, MemorySegment content) throws IOException {
         try {
-            callUpload(
-                    key,
-                    () -> client.putObject(
-                            request -> request.bucket(settings.bucket())
-                                    .key(keyPrefix + key)
-                                    .ifNoneMatch("*")
-                                    .overrideConfiguration(limitUploadTime(content)),
-                            createBody(content)));
+            callUpload(key, () -> putObject(key, content, "*"));
             return true;
         } catch (IOException e) {
             if (!(e.getCause() instanceof S3Exception refusal) || refusal.statusCode() != PRECONDITION_FAILED) {

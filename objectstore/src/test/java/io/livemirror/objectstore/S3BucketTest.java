@@ -11,7 +11,9 @@ import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -93,6 +95,46 @@ class S3BucketTest {
                 .hasSize(2)
                 .allSatisfy(parts ->
                         assertThat(parts).containsOnlyOnce("partNumber=1").containsOnlyOnce("partNumber=2"));
+    }
+
+    @Test
+    void bucketWithObjectLockGetsTheDigestOfEachUpload() throws Exception {
+        List<String> digests = new CopyOnWriteArrayList<>();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+                    String response = "<Result><UploadId>1</UploadId></Result>";
+                    if (exchange.getRequestMethod().equals("PUT")) {
+                        String digest = exchange.getRequestHeaders().getFirst("Content-MD5");
+                        digests.add(digest == null ? "refused" : digest);
+                        response = digest == null ? "<Error><Code>InvalidRequest</Code></Error>" : response;
+                    }
+                    exchange.sendResponseHeaders(response.startsWith("<Error>") ? 400 : 200, response.length());
+                    exchange.getResponseBody().write(response.getBytes(UTF_8));
+                    exchange.close();
+                });
+        server.start();
+        URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        try (S3Bucket bucket = new S3Bucket(new S3Settings("mirror", "", "us-east-1", endpoint, "test", "secret", 0))) {
+            assertThat(bucket.putIfAbsent("first", MemorySegment.ofArray(new byte[3])))
+                    .isTrue();
+            bucket.put("second", MemorySegment.ofArray(new byte[2]));
+            bucket.put("parts", MemorySegment.ofArray(new byte[(int) S3Bucket.PART_BYTES + 1]));
+        } finally {
+            server.stop(0);
+        }
+        assertThat(digests)
+                .containsExactly(
+                        "refused",
+                        computeDigest(3),
+                        computeDigest(2),
+                        computeDigest(S3Bucket.PART_BYTES),
+                        computeDigest(1));
+    }
+
+    private static String computeDigest(long zeroCount) throws Exception {
+        return Base64.getEncoder()
+                .encodeToString(MessageDigest.getInstance("MD5").digest(new byte[(int) zeroCount]));
     }
 
     /** The default credential chain loads this class by name. */

@@ -224,8 +224,7 @@ public final class NodeRegistration implements AutoCloseable {
         if (!catalog.identity().storeLocations().isEmpty()) {
             probe.writeArrival(nodeId, arrival);
             // A node that answers uses this very store, under another name.
-            if (probe.isAnyNodeRunning(catalog.nodes().keySet(), probeTimeout)
-                    || (isPutBack(arrival) && !waitForOtherNodes(catalog, arrival))) {
+            if (waitForProbeAnswer(catalog) || (isPutBack(arrival) && !waitForOtherNodes(catalog, arrival))) {
                 catalogs.refresh();
                 return;
             }
@@ -247,6 +246,30 @@ public final class NodeRegistration implements AutoCloseable {
                 current.nodes().keySet().forEach(editor::removeNode);
             }
         });
+    }
+
+    /**
+     * A new cluster's first node is the only one that can answer, and it may be slow. Nobody needs a copy of an empty cluster, so
+     * there the probes continue while a registered peer accepts connections.
+     */
+    private boolean waitForProbeAnswer(Catalog catalog) throws IOException {
+        boolean joinsEmptyCluster = catalog.sources().isEmpty()
+                && catalog.tables().isEmpty()
+                && !catalog.nodes().containsKey(nodeId);
+        while (!probe.isAnyNodeRunning(catalog.nodes().keySet(), probeTimeout)) {
+            List<Integer> listeningNodeIds = catalog.nodes().values().stream()
+                    .filter(peer ->
+                            joinsEmptyCluster && catalogs.getEnvironment().acceptsConnection(peer))
+                    .map(NodeDefinition::id)
+                    .toList();
+            if (listeningNodeIds.isEmpty()) {
+                return false;
+            }
+            LOGGER.warn(
+                    "nodes {} accept connections but do not answer through object_store. If it is a copy of their empty store, use an empty object_store instead",
+                    listeningNodeIds);
+        }
+        return true;
     }
 
     /**

@@ -25,6 +25,7 @@ public final class Connectors {
             ChannelHandler... handlers) {
         return new Bootstrap()
                 .group(group)
+                .resolver(HostResolver.SYSTEM)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
                 .handler(new ChannelInitializer<SocketChannel>() {

@@ -11,8 +11,8 @@ public interface MessageReceiver {
     default void onDisconnected(int nodeId) {}
 
     /**
-     * Reports, before {@link #onDisconnected}, that a connection to {@code nodeId} was refused. A firewall refuses too, so the
-     * node may still be running.
+     * Reports, before {@link #onDisconnected}, that a connection to {@code nodeId} was refused, or closed before its handshake.
+     * A firewall refuses too, so the node may still be running.
      */
     default void onRefused(int nodeId) {}
 }

@@ -169,18 +169,20 @@ final class PeerLink {
                 Connectors.connect(eventLoop, address, settings.clientTls(), CONNECT_TIMEOUT_MILLIS, connection);
         io.netty.channel.Channel socket = connecting.channel();
         attempt = socket;
-        var _ = eventLoop.schedule(() -> failAttempt(socket, null), HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = eventLoop.schedule(() -> failAttempt(socket, false), HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         var _ = connecting.addListener(_ -> {
             if (connecting.isSuccess()) {
                 connection.sendHandshake(createHandshake());
-                var _ = socket.closeFuture().addListener(_ -> failAttempt(socket, null));
+                // A proxy accepts a connection to a process that has ended, and then closes it.
+                var _ = socket.closeFuture().addListener(_ -> failAttempt(socket, true));
             } else {
-                failAttempt(socket, connecting.cause());
+                Throwable cause = connecting.cause();
+                failAttempt(socket, cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException));
             }
         });
     }
 
-    private void failAttempt(io.netty.channel.Channel socket, @Nullable Throwable cause) {
+    private void failAttempt(io.netty.channel.Channel socket, boolean isRefused) {
         if (!socket.equals(attempt)) {
             return;
         }
@@ -194,7 +196,7 @@ final class PeerLink {
             establishConnection(accepted);
             return;
         }
-        if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+        if (isRefused) {
             notifyReceivers(receiver -> receiver.onRefused(peerId));
         }
         handleDisconnection();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ class TcpTransportTest {
     private final List<InetSocketAddress> addresses = List.of(findAddress(), findAddress());
     private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
     private final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Integer> refusals = new LinkedBlockingQueue<>();
     private volatile Thread lastReceivingThread;
 
     TcpTransportTest() throws IOException {}
@@ -121,6 +123,29 @@ class TcpTransportTest {
         }
     }
 
+    @Test
+    void connectionThatAProxyClosesCountsAsRefused() throws Exception {
+        try (TcpTransport first = start("cluster", 1);
+                ServerSocket proxy =
+                        new ServerSocket(addresses.get(1).getPort(), 1, InetAddress.getLoopbackAddress())) {
+            first.send(2, Channel.LOG, ByteBuffer.allocate(4));
+            try (Socket connection = proxy.accept()) {
+                assertThat(connection.getInputStream().read()).isNotNegative();
+            }
+            assertThat(refusals.take()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void silentPeerDoesNotCountAsRefusing() throws Exception {
+        try (TcpTransport first = start("cluster", 1);
+                ServerSocket _ = new ServerSocket(addresses.get(1).getPort(), 1, InetAddress.getLoopbackAddress())) {
+            first.send(2, Channel.LOG, ByteBuffer.allocate(4));
+            assertThat(disconnections.take()).isEqualTo(2);
+            assertThat(refusals).isEmpty();
+        }
+    }
+
     private void receiveUntil(ChannelPoller poller, int messageCount) {
         while (received.size() < messageCount && !Thread.currentThread().isInterrupted()) {
             poller.receiveMessages(TimeUnit.MILLISECONDS.toNanos(1));
@@ -136,6 +161,11 @@ class TcpTransportTest {
             public void onMessage(int senderNodeId, ByteBuffer message) {
                 lastReceivingThread = Thread.currentThread();
                 received.add(senderNodeId + ":" + message.getInt() + ":" + message.remaining());
+            }
+
+            @Override
+            public void onRefused(int peerId) {
+                refusals.add(peerId);
             }
 
             @Override

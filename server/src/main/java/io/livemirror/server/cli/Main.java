@@ -1,5 +1,6 @@
 package io.livemirror.server.cli;
 
+import io.livemirror.protocol.transport.HostResolver;
 import io.livemirror.server.error.ErrorMessages;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -39,6 +40,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        HostResolver.limitJdkCache();
         if (hasUndecodableArgument(arguments)) {
             System.err.printf(
                     "livemirror: an argument is not valid %s text; pass UTF-8, and set LC_ALL to a UTF-8 locale%n",

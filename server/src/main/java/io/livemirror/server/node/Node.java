@@ -184,7 +184,6 @@ final class Node {
         addService(new DelayMonitor());
         // With S3, the log's changes are written to the bucket, and the cache frees the space that local files need.
         host.setDiskSpaceCheck(logBytes -> diskMonitor.hasRoomForChanges(config.s3() == null ? logBytes : 0));
-        LOGGER.info("Recovered {} MiB of log", host.getLogBytes() >> 20);
         QueryService queries = addService(QueryService.start(
                 QueryServiceOptions.createDefault(
                         new SpillSpace(directory.resolve("query-spill"), config.spillLimitBytes(), diskSpace),
@@ -382,7 +381,7 @@ final class Node {
         long progressNanos = startNanos;
         while (!host.isReady()) {
             long nowNanos = System.nanoTime();
-            progressNanos = host.callNode(SourceNode::isCatchingUp) ? nowNanos : progressNanos;
+            progressNanos = host.isCatchingUp() ? nowNanos : progressNanos;
             if (nowNanos - startNanos > READINESS_TIMEOUT.toNanos()
                     || nowNanos - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
                 LOGGER.warn("Some replicas have not caught up; /health/ready shows when they have");

@@ -2,6 +2,7 @@ package io.livemirror.server.node;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.libc.NativeAllocator;
+import io.livemirror.protocol.transport.HostResolver;
 import io.livemirror.server.config.MemoryLayout;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.server.error.ErrorMessages;
@@ -25,6 +26,7 @@ public final class NodeMain {
 
     public static void main(String[] arguments) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltAfter(error));
+        HostResolver.limitJdkCache();
         stopWithOwner();
         try {
             NodeConfig config = NodeConfig.read(Path.of(System.getProperty(NodeLauncher.CONFIG_PROPERTY)));

@@ -160,6 +160,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
         SourceHost host = new SourceHost(options, transport, catalogs, storage, fatalErrorHandler);
+        LOGGER.info("Recovered {} MiB of log", host.node.getLog().getLiveBytes() >> 20);
         host.loop.start(host::runCycle);
         return host;
     }
@@ -227,7 +228,12 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     /** Returns whether every replica here has the placement's voters, counts in its quorum and has caught up. */
     public boolean isReady() {
-        return !failure.isDone() && !closed.get() && call(node::isReady);
+        return !failure.isDone() && !closed.get() && checkCondition(node::isReady);
+    }
+
+    /** Returns whether a replica here is behind and can catch up. */
+    public boolean isCatchingUp() {
+        return checkCondition(node::isCatchingUp);
     }
 
     /** Returns the size of the write-ahead log that checkpoints have not released. */
@@ -307,6 +313,13 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     private long runCycle() {
         long delayNanos = node.runCycle();
         return Math.min(delayNanos, replayPool.wakeThreads());
+    }
+
+    /** Returns false if the log thread does not respond, which must not end a start. */
+    private boolean checkCondition(Supplier<Boolean> condition) {
+        return CompletableFuture.supplyAsync(condition, loop)
+                .completeOnTimeout(false, CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private <T> T call(Supplier<T> query) {
