@@ -21,7 +21,7 @@ FRAGMENT = "QZXJK"
 class SecretSource:
     def __init__(self, cluster: FaultCluster) -> None:
         cluster.execute_sql(1, "CREATE TABLE secret (id uuid PRIMARY KEY, token bytea, note text)", "CREATE TABLE other (id int PRIMARY KEY)",
-                            "CREATE SOURCE private", "CREATE SOURCE staged WITH (staged = true)", "CREATE SOURCE ended", "ALTER SOURCE ended FINISH")
+                            "CREATE TABLE saved AS TABLE secret WITH NO DATA", "CREATE SOURCE private", "CREATE SOURCE staged WITH (staged = true)", "CREATE SOURCE ended", "ALTER SOURCE ended FINISH")
         self.cluster, self.ingest, self.sequence = cluster, cluster.open_ingest("private"), 0
         self.queue: list[list[Record]] = []
         start_thread(self.send_log)
@@ -56,7 +56,7 @@ def run_vacuum(cluster: FaultCluster, timeout: int = 120) -> str:
     with cluster.open_connection(1, timeout + 10) as connection:
         connection.execute(f"SET statement_timeout = '{timeout}s'")
         try:
-            connection.execute("VACUUM FULL secret")
+            connection.execute("VACUUM FULL secret, saved")
             return "erased"
         except SqlError as error:
             return f"{error.sqlstate} {error.message}"
@@ -70,6 +70,8 @@ def check_round(cluster: FaultCluster, source: SecretSource, generator: random.R
               bytes.fromhex(removed_rows[1]["token"][2:])]
     source.commit_changes([*(create_insert("secret", **row) for row in rows), create_insert("other", id=len(source.queue))])
     wait_until(lambda: any("object" in name for name in find_files(cluster, values[1:])), "an object has the values")
+    cluster.execute_sql(2, "INSERT INTO saved TABLE secret")
+    cluster.execute_sql(3, f"DELETE FROM saved WHERE note LIKE '%{FRAGMENT}'")
     if fault == "snapshot":
         cluster.execute_sql(2, "CREATE SNAPSHOT kept")
     with cluster.open_connection(2) as reader, ThreadPoolExecutor(1) as executor:
@@ -80,6 +82,7 @@ def check_round(cluster: FaultCluster, source: SecretSource, generator: random.R
                                else {"op": "delete", "table": "secret", "key": {"id": row["id"]}} for index, row in enumerate(removed_rows)])
         if fault == "stopped_node":
             cluster.kill_nodes(3)
+            (cluster.directory / "node-3/storage-spill/1-1-0-1.1.0.copy").write_bytes(values[1])
         if fault in ("snapshot", "transaction", "stopped_node"):
             outcome = run_vacuum(cluster, 120 if fault == "snapshot" else 20)
             pattern = {"snapshot": '55006 .*"kept"', "transaction": "57014 .*older", "stopped_node": "57014 .*node 3 does not answer"}[fault]

@@ -78,6 +78,10 @@ public final class RoleRights {
                         .toList();
     }
 
+    public boolean isSubjectToPolicies(int tableId) {
+        return findPolicies(tableId) != null;
+    }
+
     private boolean hasGrant(int objectId, Grant.Privilege privilege, Predicate<List<Integer>> coversColumns) {
         if (ownsRelation(objectId)) {
             return true;

@@ -14,8 +14,10 @@ public record TableFile(
         int rowCount,
         long byteCount,
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] content) {
-    /** A key continues with the id of the node that wrote the file, a slash and a UUID. */
+    /** A key continues with the id of the node that wrote the file, a slash, the {@linkplain WritableTable#formatFileTag tag} of its table, a dot and a UUID. */
     public static final String KEY_PREFIX = "workspaces/";
+
+    public static final String TEMPORARY_TAG = "temporary";
 
     public TableFile withoutContent() {
         return content == null ? this : new TableFile(key, rowCount, byteCount, null);

@@ -45,6 +45,11 @@ public record WritableTable(
         return getSchema().id() >= FIRST_TEMPORARY_ID;
     }
 
+    /** Returns the text that identifies the table in its files' keys, also after they are replaced. Two tables can share it. */
+    public String formatFileTag() {
+        return isTemporary() ? TableFile.TEMPORARY_TAG : Integer.toHexString(storageId.hashCode());
+    }
+
     public boolean isMaterializedView() {
         return viewId != 0;
     }

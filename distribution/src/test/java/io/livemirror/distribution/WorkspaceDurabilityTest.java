@@ -114,9 +114,9 @@ class WorkspaceDurabilityTest {
                 TableFileStore firstFiles = new TableFileStore(1, first, pool);
                 TableFileStore secondFiles = new TableFileStore(2, second, pool);
                 TableFileWriter writer =
-                        new TableFileWriter(firstFiles, firstFiles.openLease(), table, memory, _ -> {});
+                        new TableFileWriter(firstFiles, firstFiles.openLease(), table, "t", memory, _ -> {});
                 TableFileWriter rewriter =
-                        new TableFileWriter(secondFiles, secondFiles.openLease(), table, memory, _ -> {})) {
+                        new TableFileWriter(secondFiles, secondFiles.openLease(), table, "t", memory, _ -> {})) {
             writer.submitRows(
                     table.columns(),
                     0,

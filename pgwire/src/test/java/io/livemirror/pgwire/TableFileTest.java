@@ -1,5 +1,7 @@
 package io.livemirror.pgwire;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.catalog.TableFile;
@@ -113,6 +115,37 @@ class TableFileTest {
         assertThat(collectGarbage()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SET ROLE ana; VACUUM FULL livemirror.secret", "DROP TABLE secret; VACUUM FULL"})
+    void vacuumErasesDeletedRows(String script) throws IOException {
+        // A symbol table keeps a frequent fragment of a text.
+        client.queryRows("CREATE TABLE secret AS SELECT n, CASE WHEN n % 4 = 0 THEN 'QZXJK' ELSE 'plain' END || ' note ' || n AS note FROM generate_series(1, 100000) n");
+        client.queryRows("CREATE ROLE ana; GRANT USAGE ON SCHEMA livemirror TO ana");
+        other.queryRows("CREATE TEMP TABLE unrelated AS SELECT generate_series(1, 100000)");
+        other.queryRows("DECLARE c CURSOR WITH HOLD FOR TABLE secret");
+        client.queryRows("DELETE FROM secret WHERE n % 4 = 0");
+        assertThat(client.queryError("SET ROLE ana; VACUUM FULL livemirror.secret")).startsWith("42501");
+        client.queryRows("GRANT MAINTAIN ON secret TO ana");
+        assertThat(client.queryError("SET statement_timeout = '3s'; VACUUM FULL secret")).startsWith("57014");
+        assertThat(readFiles().contains("QZXJK")).isTrue();
+
+        other.queryRows("CLOSE c");
+        for (String sql : script.split("; ", -1)) {
+            client.queryRows(sql);
+        }
+        assertThat(readFiles().contains("QZXJK")).isFalse();
+    }
+
+    @Test
+    void vacuumLeavesFilesOfFailedCommitToTheCollector() throws IOException {
+        client.queryRows("BEGIN; TRUNCATE t; INSERT INTO t SELECT generate_series(1, 100000)");
+        other.queryRows("INSERT INTO t VALUES (1)");
+        assertThat(client.queryError("COMMIT")).startsWith("40001");
+        assertThat(client.queryError("SET statement_timeout = '3s'; VACUUM FULL t")).startsWith("57014");
+        assertThat(collectGarbage()).hasSize(1);
+        client.queryRows("VACUUM FULL t");
+    }
+
     @Test
     void commitFailsIfItsFileWasDeleted() throws IOException {
         client.queryRows("BEGIN; INSERT INTO t SELECT generate_series(1, 100000)");
@@ -170,6 +203,14 @@ class TableFileTest {
                 "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; DELETE FROM t")) {
             assertThat(client.queryError(sql)).as(sql).startsWith("0A000");
         }
+    }
+
+    private String readFiles() throws IOException {
+        StringBuilder content = new StringBuilder();
+        for (String key : objects.list(TableFile.KEY_PREFIX)) {
+            content.append(new String(objects.get(key), StandardCharsets.ISO_8859_1));
+        }
+        return content.toString();
     }
 
     /** Returns the keys that remain. */

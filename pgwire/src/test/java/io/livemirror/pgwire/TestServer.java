@@ -107,7 +107,7 @@ final class TestServer implements AutoCloseable {
                 tableFiles,
                 addService(QueryHistory.open(directory.resolve("query-history"))),
                 snapshots.getOpenSnapshots(),
-                new ErasureService(catalogService, objectStore, storage, host, peerCalls),
+                new ErasureService(catalogService, objectStore, storage, host, fileCollector, peerCalls),
                 Clock.SYSTEM,
                 false)));
         port = addListener(new PgwireOptions(ANY_PORT, null, false));

@@ -128,7 +128,8 @@ record PendingDefinitions(
         if (!isUninterrupted) {
             changes.forEach(change -> change.commitCheck().run());
         }
-        service.sourceStatements.commitChanges(
+        try {
+ service.sourceStatements.commitChanges(
                 service.environment.catalogService(),
                 editor -> {
                     Catalog before = editor.getCatalog();
@@ -139,8 +140,11 @@ record PendingDefinitions(
                     temporaryTables.putAll(editor.getCatalog().getWorkspaces().getTemporaryTables());
                     editor.updateWorkspaces(workspaces -> workspaces.withTemporaryTables(Map.of()));
                     ReferenceSources.requireUnchangedViews(before, editor.getCatalog());
-                },
-                warnings);
+                }, warnings);
+        } catch (RuntimeException | Error failure) {
+            tables.recordFailedCommit();
+            throw failure;
+        }
         tables.setTemporaryTables(temporaryTables);
     }
 }

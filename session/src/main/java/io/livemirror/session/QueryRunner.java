@@ -134,7 +134,7 @@ final class QueryRunner {
             }
             SnapshotOptions options = createSnapshotOptions(statement, plan);
             Runnable accessCheck = createAccessCheck(plan);
-            RowSource rows = openRows(submitQuery(plan, parameters, options, false));
+            RowSource rows = openRows(submitQuery(plan, parameters, options, false), scansHiddenRows(plan));
             rows.setAccessCheck(accessCheck);
             rows.getSnapshotMicros()
                     .ifPresent(micros -> snapshots.recordSnapshot(micros, plan.committedCatalog, options));
@@ -187,7 +187,7 @@ final class QueryRunner {
         String sql = "SELECT snapshot_timestamp()";
         return runWithRestarts(() -> {
             try (RowSource rows = openRows(submitQuery(
-                    planQuery(sql, SqlParser.parseSelect(sql), List.of()), List.of(), options, false, () -> pin))) {
+                    planQuery(sql, SqlParser.parseSelect(sql), List.of()), List.of(), options, false, () -> pin), false)) {
                 return rows.getSnapshotMicros().orElseThrow();
             }
         });
@@ -233,17 +233,20 @@ final class QueryRunner {
 
     private RowSource explainPlan(PreparedStatement statement, List<Literal> parameters, boolean analyze) {
         Plan plan = analyze ? planExecution(statement) : planStatement(statement);
-        PlanStatistics statistics =
-                listTables(plan).stream().allMatch(this::canReadWholeTable) ? plan.query.estimates() : _ -> Map.of();
+        boolean scansHiddenRows = scansHiddenRows(plan);
+        PlanStatistics statistics = !scansHiddenRows && listTables(plan).stream().allMatch(this::canReadWholeTable) ? plan.query.estimates() : _ -> Map.of();
         OptionalLong snapshotMicros = OptionalLong.empty();
         if (analyze) {
             QueryResult result = submitQuery(plan, parameters, createSnapshotOptions(statement, plan), true);
-            try (RowSource rows = openRows(result)) {
-                Batch batch;
-                do {
-                    batch = result.readBatch();
-                } while (batch != null);
-                statistics = statistics.appendCounters(Objects.requireNonNull(result.getStatistics()));
+            try (RowSource rows = openRows(result, scansHiddenRows)) {
+                long rowCount = 0;
+                for (Batch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
+                    rowCount += batch.rowCount();
+                }
+                Map<String, Long> resultCounters = Map.of(PlanStatistics.ROW_COUNT, rowCount);
+                statistics = scansHiddenRows
+                        ? node -> node.equals(plan.query.plan()) ? resultCounters : Map.of()
+                        : statistics.appendCounters(Objects.requireNonNull(result.getStatistics()));
                 snapshotMicros = rows.getSnapshotMicros();
             }
         }
@@ -306,6 +309,10 @@ final class QueryRunner {
         }
         named.requireCurrentViews(query.reads(), state.getCurrentRole());
         return new Plan(query, catalog, committed, privileges, named.snapshot());
+    }
+
+    private boolean scansHiddenRows(Plan plan) {
+        return Privileges.scansHiddenRows(state.getCurrentRole(), state.getRoleCatalog(), plan.query.reads());
     }
 
     private boolean canReadWholeTable(TableSchema table) {
@@ -494,18 +501,18 @@ final class QueryRunner {
                 .orElse(null);
     }
 
-    private RowSource openRows(QueryResult result) {
+    private RowSource openRows(QueryResult result, boolean scansHiddenRows) {
         try {
-            state.activity.attachQuery(result);
-            return new RowSource(_ -> readBatch(result), result.waitForSnapshot(), result::close);
+            state.activity.attachQuery(result, scansHiddenRows);
+            return new RowSource(_ -> readBatch(result, scansHiddenRows), result.waitForSnapshot(), result::close);
         } catch (RuntimeException exception) {
             result.close();
             throw exception;
         }
     }
 
-    private @Nullable Batch readBatch(QueryResult result) {
-        state.activity.attachQuery(result);
+    private @Nullable Batch readBatch(QueryResult result, boolean scansHiddenRows) {
+        state.activity.attachQuery(result, scansHiddenRows);
         return result.readBatch();
     }
 

@@ -32,6 +32,7 @@ public final class SessionActivity {
     private @Nullable Long snapshotMicros;
     private @Nullable QueryResult query;
     private QueryUsage usage = QueryUsage.NONE;
+    private boolean hasScannedHiddenRows;
     private volatile @Nullable LivemirrorException cancellation;
 
     SessionActivity(
@@ -98,8 +99,9 @@ public final class SessionActivity {
 
     synchronized void finishStatement(StatementTrace trace) {
         collectUsage();
-        trace.addPhase(startMicros, getRunningNanos(), snapshotMicros, usage);
+        trace.addPhase(startMicros, getRunningNanos(), snapshotMicros, usage, hasScannedHiddenRows);
         usage = QueryUsage.NONE;
+        hasScannedHiddenRows = false;
         isRunning = false;
         deadlineNanos = NO_DEADLINE;
         query = null;
@@ -120,8 +122,9 @@ public final class SessionActivity {
     }
 
     /** Makes {@code result} the query that a cancellation stops, and fails if one has already arrived. */
-    synchronized void attachQuery(QueryResult result) {
+    synchronized void attachQuery(QueryResult result, boolean scansHiddenRows) {
         throwIfCancelled();
+        hasScannedHiddenRows |= scansHiddenRows;
         collectUsage();
         query = result;
     }

@@ -85,11 +85,14 @@ final class SessionTables implements AutoCloseable {
         lease.clearKeys();
     }
 
+    void recordFailedCommit() {
+        environment.tableFiles().recordFailedCommit(lease);
+    }
+
     TableFileWriter createWriter(WritableTable table, LongConsumer quotaCheck) {
         return new TableFileWriter(
                 environment.tableFiles(),
-                lease,
-                table.getSchema(),
+                lease, table.getSchema(), table.formatFileTag(),
                 environment.gateway().getMemoryPool(),
                 quotaCheck);
     }

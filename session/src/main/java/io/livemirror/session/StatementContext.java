@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementContext implements EvaluationContext, CatalogSession, GatewayTables {
     private final SessionState state;
     private final Catalog catalog;
+    private final Catalog roleCatalog;
     private final List<Literal> parameters;
     private final Authorization authorization;
     private final RoleDefinition role;
@@ -57,6 +58,7 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
     StatementContext(SessionState state, Catalog catalog, List<Literal> parameters, @Nullable RoleDefinition owner) {
         this.state = state;
         this.catalog = catalog;
+ this.roleCatalog = state.getRoleCatalog();
         this.parameters = parameters;
         this.authorization = owner == null ? state.getAuthorization() : new Authorization(owner, owner);
         this.canChangeSettings = owner == null;
@@ -68,7 +70,7 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
 
     List<Batch> readVirtualTable(String qualifiedName) {
         return SystemTables.hasTable(qualifiedName)
-                ? state.service.systemTables.readTable(qualifiedName, catalog, role)
+                ? state.service.systemTables.readTable(qualifiedName, roleCatalog, role)
                 : PgCatalog.readRelation(qualifiedName, this);
     }
 
@@ -215,6 +217,11 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
         return catalog.getWorkspaces().tables().get(MetadataCache.getObjectId(relation.oid()));
     }
 
+    private boolean isSubjectToPolicies(RelationMetadata relation) {
+ int tableId = MetadataCache.getObjectId(relation.oid());
+        return roleCatalog.getAccess().getRowSecurity(tableId).isEnabled() && new RoleRights(roleCatalog, role).isSubjectToPolicies(tableId);
+    }
+
     private RoleRights getRights(String roleName) {
         return rightsByRoleName.computeIfAbsent(
                 roleName,
@@ -227,6 +234,9 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
 
     @Override
     public long estimateRowCount(RelationMetadata relation) {
+        if (isSubjectToPolicies(relation)) {
+ return -1;
+}
         WritableTable table = findWritableTable(relation);
         return table != null
                 ? table.countRows()
@@ -238,6 +248,9 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
 
     @Override
     public long estimateByteCount(RelationMetadata relation) {
+        if (isSubjectToPolicies(relation)) {
+ return 0;
+}
         WritableTable table = findWritableTable(relation);
         return table != null
                 ? TableFile.sumBytes(table.files())

@@ -25,6 +25,7 @@ final class StatementTrace {
     private long durationNanos;
     private long snapshotMicros = HistoryEntry.NO_SNAPSHOT;
     private QueryUsage usage = QueryUsage.NONE;
+    private boolean hasScannedHiddenRows;
 
     /** {@code parsed} is null if there is no valid statement. Such a text can have a password anywhere, so it is not stored. */
     StatementTrace(SessionState state, @Nullable ParsedStatement parsed) {
@@ -43,7 +44,8 @@ final class StatementTrace {
                                 : SqlParser.redactStrings(parsed.text()));
     }
 
-    void addPhase(long phaseStartMicros, long phaseNanos, @Nullable Long phaseSnapshotMicros, QueryUsage phaseUsage) {
+    void addPhase(long phaseStartMicros, long phaseNanos, @Nullable Long phaseSnapshotMicros, QueryUsage phaseUsage, boolean scansHiddenRows) {
+        hasScannedHiddenRows |= scansHiddenRows;
         startMicros = startMicros == 0 ? phaseStartMicros : startMicros;
         durationNanos += phaseNanos;
         snapshotMicros = phaseSnapshotMicros == null ? snapshotMicros : phaseSnapshotMicros;
@@ -77,7 +79,6 @@ final class StatementTrace {
                         startMicros == 0 ? state.service.environment.clock().getWallMicros() : startMicros,
                         durationNanos,
                         snapshotMicros,
-                        usage,
-                        sqlState));
+                        usage, hasScannedHiddenRows, sqlState));
     }
 }

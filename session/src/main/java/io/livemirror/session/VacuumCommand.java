@@ -1,5 +1,11 @@
 package io.livemirror.session;
 
+import io.livemirror.catalog.WritableTable;
+import io.livemirror.catalog.RoleRights;
+import java.util.List;
+import java.util.HashSet;
+import io.livemirror.catalog.Grant;
+import io.livemirror.cluster.erasure.ErasureScope;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.erasure.Erasure;
 import io.livemirror.core.error.LivemirrorException;
@@ -24,29 +30,26 @@ record VacuumCommand(SessionState state, QueryRunner queries) {
     String runVacuum(Statement.VacuumFull vacuum) {
         state.transaction.requireNoBlock("VACUUM");
         Catalog catalog = state.transaction.prepareDefinition();
-        if (!state.getCurrentRole().administrator()) {
-            throw Privileges.createDenial("VACUUM FULL, which only a superuser can run");
+        ErasureScope scope = resolveScope(catalog, vacuum.tables());
+        if (scope.coversSources() && !state.getCurrentRole().administrator()) {
+            throw Privileges.createDenial("VACUUM FULL of mirrored tables, which only a superuser can run");
         }
         if (!catalog.features().hasLevel3()) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "VACUUM FULL needs feature level 3; upgrade every node first");
         }
-        Set<Integer> tableIds = vacuum.tables().isEmpty()
-                ? catalog.tables().keySet()
-                : vacuum.tables().stream()
-                        .map(name -> resolveTable(catalog, name))
-                        .collect(Collectors.toSet());
-        long timestampMicros;
-        try (TransactionSnapshot pin = state.service.environment.gateway().createTransactionSnapshot()) {
-            timestampMicros = queries.pinAllSources(pin);
+        if (scope.coversSources()) {
+            try (TransactionSnapshot pin = state.service.environment.gateway().createTransactionSnapshot()) {
+                scope = scope.withTimestamp(queries.pinAllSources(pin));
+            }
         }
         try {
-            waitForErasure(state.service.environment.erasures().createErasure(tableIds, timestampMicros));
+            waitForErasure(state.service.environment.erasures().createErasure(scope));
         } catch (IOException e) {
             throw new LivemirrorException(SqlState.IO_ERROR, "cannot ask the nodes to erase rows: " + e, e);
         }
-        state.reportSnapshot(OptionalLong.of(timestampMicros), true);
+        state.reportSnapshot(scope.coversSources() ? OptionalLong.of(scope.timestampMicros()) : OptionalLong.empty(), true);
         return "VACUUM";
     }
 
@@ -70,14 +73,31 @@ record VacuumCommand(SessionState state, QueryRunner queries) {
         }
     }
 
+    private ErasureScope resolveScope(Catalog catalog, List<QualifiedName> names) {
+        Set<Integer> tableIds = new HashSet<>(names.isEmpty() ? catalog.tables().keySet() : Set.of());
+        Set<String> fileTags = new HashSet<>();
+        for (QualifiedName name : names) {
+            int tableId = resolveTable(catalog, name);
+            WritableTable writable = catalog.getWorkspaces().tables().get(tableId);
+            if (writable == null) {
+                tableIds.add(tableId);
+            } else if (new RoleRights(catalog, state.getCurrentRole()).hasPrivilege(tableId, Grant.Privilege.MAINTAIN)) {
+                fileTags.add(writable.formatFileTag());
+            } else {
+                throw Privileges.createDenial("table " + name.name());
+            }
+        }
+        return new ErasureScope(names.isEmpty(), tableIds, 0, fileTags);
+    }
+
     private int resolveTable(Catalog catalog, QualifiedName name) {
         Relation relation = state.getSearchPath().findRelation(catalog, name.schemaName(), name.name());
         if (relation == null) {
             throw new LivemirrorException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
         }
-        if (!(relation instanceof Relation.MirroredTable table) || table.isWritable()) {
+        if (!(relation instanceof Relation.MirroredTable table) || table.schema().id() >= WritableTable.FIRST_TEMPORARY_ID) {
             throw LivemirrorException.createUnsupported(
-                    "VACUUM FULL of \"%s\", which is not a mirrored table,".formatted(name));
+                    "VACUUM FULL of \"%s\", which is not a persistent table,".formatted(name));
         }
         return table.schema().id();
     }

@@ -51,6 +51,9 @@ public interface StorageEngine extends AutoCloseable {
 
     BufferPool getBufferPool();
 
+    /** Deletes the row copies that an earlier process has left, and that no store has adopted. Blocks. */
+    default void deleteEarlierRowCopies() {}
+
     /** Frees the engine's memory. All stores and pins must be closed. */
     @Override
     void close();

@@ -12,6 +12,7 @@ import java.util.zip.CRC32C;
  *
  * @param roleId that of the session's role, or {@link #NO_ROLE_ID}
  * @param snapshotMicros is {@link #NO_SNAPSHOT} unless the statement read a mirrored table
+ * @param hasScannedHiddenRows whether {@code usage} counts rows that a policy or a view can hide from the role
  */
 public record HistoryEntry(
         Kind kind,
@@ -25,6 +26,7 @@ public record HistoryEntry(
         long durationNanos,
         long snapshotMicros,
         QueryUsage usage,
+        boolean hasScannedHiddenRows,
         String sqlState) {
     public static final String SUCCESS_STATE = "00000";
     public static final int NO_ROLE_ID = -1;
@@ -64,6 +66,7 @@ public record HistoryEntry(
         putText(target, text);
         target.putLong(startMicros).putLong(durationNanos).putLong(snapshotMicros);
         target.putLong(usage.queuedNanos()).putLong(usage.cpuNanos()).putLong(usage.scannedRowCount());
+        target.put((byte) (hasScannedHiddenRows ? 1 : 0));
         putText(target, sqlState);
         int length = target.position() - contentOffset;
         target.putInt(frameOffset, length)
@@ -95,8 +98,7 @@ public record HistoryEntry(
                             content.getLong(),
                             content.getLong(),
                             content.getLong(),
-                            new QueryUsage(content.getLong(), content.getLong(), content.getLong()),
-                            getText(content))));
+                            new QueryUsage(content.getLong(), content.getLong(), content.getLong()), content.get() != 0, getText(content))));
             source.position(source.position() + FRAME_HEADER_BYTES + length);
         }
         return entries;

@@ -47,7 +47,7 @@ final class HistoryRows extends AbstractList<Batch> {
                 .toList());
     }
 
-    private static VirtualRow describeEntry(int nodeId, long sequence, HistoryEntry entry) {
+    private VirtualRow describeEntry(int nodeId, long sequence, HistoryEntry entry) {
         return new VirtualRow()
                 .setValue("query_id", nodeId * QUERY_IDS_PER_NODE + sequence)
                 .setValue("role_name", entry.roleId() == HistoryEntry.NO_ROLE_ID ? null : entry.roleName())
@@ -56,7 +56,7 @@ final class HistoryRows extends AbstractList<Batch> {
                 .setValue("queued_ms", entry.usage().queuedNanos() / 1e6)
                 .setValue("duration_ms", entry.durationNanos() / 1e6)
                 .setValue("cpu_ms", entry.usage().cpuNanos() / 1e6)
-                .setValue("scanned_row_count", entry.usage().scannedRowCount())
+                .setValue("scanned_row_count", entry.hasScannedHiddenRows() && !role.administrator() ? null : entry.usage().scannedRowCount())
                 .setValue("sqlstate", entry.sqlState())
                 .setValue("kind", entry.kind().name().toLowerCase(Locale.ROOT))
                 .setValue(

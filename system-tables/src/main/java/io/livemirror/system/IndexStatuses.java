@@ -1,5 +1,6 @@
 package io.livemirror.system;
 
+import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.SecondaryIndex;
@@ -30,10 +31,12 @@ public record IndexStatuses(StatusExchange exchange) {
     }
 
     List<VirtualRow> listRows(Catalog catalog, RoleDefinition role) {
+RoleRights rights = new RoleRights(catalog, role);
         List<VirtualRow> rows = new ArrayList<>();
         if (catalog.indexes().isEmpty()) {
             return rows;
         }
+        
         exchange.collectReports(StatusMessage.Topic.INDEXES).forEach((nodeId, report) -> {
             for (StatusMessage.IndexReport part : Objects.requireNonNull(report.indexes())) {
                 TableSchema table = catalog.findTableSchema(part.index().tableId());
@@ -55,6 +58,9 @@ public record IndexStatuses(StatusExchange exchange) {
                                     progress.error() == null || role.administrator()
                                             ? progress.error()
                                             : SystemTables.HIDDEN_TEXT));
+                    if (rights.isSubjectToPolicies(table.id())) {
+                        rows.getLast().setValues(null, "entry_count", "index_bytes", "run_count");
+                    }
                 }
             }
         });

@@ -89,7 +89,7 @@ public final class QueryHistory implements AutoCloseable {
                 Clock.SYSTEM.getWallMicros(),
                 0,
                 HistoryEntry.NO_SNAPSHOT,
-                QueryUsage.NONE,
+                QueryUsage.NONE, false,
                 sqlState.getCode()));
     }
 

@@ -1,5 +1,6 @@
 package io.livemirror.system;
 
+import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.HiddenColumns;
 import io.livemirror.catalog.OmittedTables;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of {@code system.sources} and {@code system.tables}. */
 final class SourceRows {
+    private static final String[] TABLE_COUNTER_NAMES = {"live_row_count", "dead_row_count", "file_count", "file_bytes", "rewrite_count", "row_group_count", "index_bytes", "flushed_bytes", "rewritten_bytes", "rewrite_backlog_row_count"};
+
     private final Catalog catalog;
     private final SortedMap<Integer, Report> reports;
     private final Map<Integer, Replica> replicas;
@@ -100,7 +103,7 @@ final class SourceRows {
     }
 
     /** A source of which no serving replica answers has no rows. */
-    List<VirtualRow> listTables(RoleDefinition role) {
+    List<VirtualRow> listTables(RoleDefinition role) { RoleRights rights = new RoleRights(catalog, role);
         List<VirtualRow> rows = new ArrayList<>();
         for (SourceDefinition source : catalog.sources().values()) {
             Replica replica = replicas.get(source.id());
@@ -112,6 +115,9 @@ final class SourceRows {
             for (TableDefinition table : catalog.tables().values()) {
                 VirtualRow row = describeStatistics(
                         statisticsByTableId.get(table.schema().id()));
+                if (rights.isSubjectToPolicies(table.schema().id())) {
+                    row.setValues(null, TABLE_COUNTER_NAMES);
+                }
                 describeBinding(row, table.schema(), source);
                 String error = findScanError(table.schema(), source);
                 row.setValue("error", error == null || role.administrator() ? error : SystemTables.HIDDEN_TEXT);
@@ -256,7 +262,7 @@ final class SourceRows {
 
     private static VirtualRow describeStatistics(@Nullable TableStatistics statistics) {
         if (statistics == null) {
-            return new VirtualRow().setValue("state", "ready");
+            return new VirtualRow().setValue("state", "ready").setValues(0L, TABLE_COUNTER_NAMES);
         }
         return new VirtualRow()
                 .setValue("state", statistics.state().name().toLowerCase(Locale.ROOT))

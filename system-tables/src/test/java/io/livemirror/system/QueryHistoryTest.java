@@ -72,7 +72,7 @@ class QueryHistoryTest {
                 1,
                 1,
                 HistoryEntry.NO_SNAPSHOT,
-                QueryUsage.NONE,
+                QueryUsage.NONE, false,
                 HistoryEntry.SUCCESS_STATE);
     }
 }

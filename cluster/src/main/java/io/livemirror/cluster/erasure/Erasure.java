@@ -34,7 +34,7 @@ public final class Erasure {
 
     /** {@code cleanNames} has the highest {@link PurgeProgress#firstCleanName} of each source. */
     record Request(
-            long id, Phase phase, Set<Integer> tableIds, long timestampMicros, Map<Integer, String> cleanNames) {}
+            long id, Phase phase, ErasureScope scope, Map<Integer, String> cleanNames) {}
 
     /**
      * One node's progress.
@@ -54,8 +54,7 @@ public final class Erasure {
     private final long id = ThreadLocalRandom.current().nextLong();
     private final CatalogService catalogs;
     private final PeerCalls.Endpoint<Request, Response> endpoint;
-    private final Set<Integer> tableIds;
-    private final long timestampMicros;
+    private final ErasureScope scope;
     private final Map<Integer, String> cleanNames = new HashMap<>();
     private Phase phase = Phase.OBJECTS;
     private List<String> snapshotNames = List.of();
@@ -63,18 +62,16 @@ public final class Erasure {
     Erasure(
             CatalogService catalogs,
             PeerCalls.Endpoint<Request, Response> endpoint,
-            Set<Integer> tableIds,
-            long timestampMicros) {
+            ErasureScope scope) {
         this.catalogs = catalogs;
         this.endpoint = endpoint;
-        this.tableIds = tableIds;
-        this.timestampMicros = timestampMicros;
+        this.scope = scope;
     }
 
     /** Asks the nodes once, and returns what still has rows, or null at the end. It fails then if a named snapshot has some. */
     public @Nullable String pollNodes() throws IOException {
         Catalog catalog = catalogs.getCatalog();
-        Request request = new Request(id, phase, tableIds, timestampMicros, Map.copyOf(cleanNames));
+        Request request = new Request(id, phase, scope, Map.copyOf(cleanNames));
         Map<Integer, Response> responses = endpoint.callNodes(catalog.nodes().keySet(), request);
         BinaryOperator<String> laterName =
                 BinaryOperator.maxBy(Comparator.comparing(text -> Objects.requireNonNull(ObjectName.parseName(text))));
@@ -93,7 +90,12 @@ public final class Erasure {
             }
         }
         if (phase == Phase.OBJECTS) {
-            return checkObjects(catalog, responses.values());
+            String obstacle = scope.coversSources() ? checkSources(catalog, responses.values()) : null;
+            if (obstacle != null) {
+                return obstacle;
+            }
+            phase = Phase.LOCAL_COPIES;
+            return "the nodes have yet to erase their logs and caches";
         }
         if (!snapshotNames.isEmpty()) {
             throw new LivemirrorException(
@@ -104,7 +106,7 @@ public final class Erasure {
         return null;
     }
 
-    private String checkObjects(Catalog catalog, Collection<Response> responses) {
+    private @Nullable String checkSources(Catalog catalog, Collection<Response> responses) {
         for (SourceDefinition source : catalog.sources().values()) {
             if (responses.stream()
                     .noneMatch(response -> response.erasedSourceIds.contains(source.id())
@@ -115,14 +117,13 @@ public final class Erasure {
         if (responses.stream().anyMatch(Response::hasHeldObjects)) {
             snapshotNames = catalog.snapshots().stream()
                     .filter(snapshot -> snapshot.state() == NamedSnapshot.State.READY
-                            && snapshot.timestampMicros() <= timestampMicros)
+                            && snapshot.timestampMicros() <= scope.timestampMicros())
                     .map(snapshot -> '"' + snapshot.name() + '"')
                     .toList();
             if (snapshotNames.isEmpty()) {
                 return "a running backup or a new named snapshot holds replaced files";
             }
         }
-        phase = Phase.LOCAL_COPIES;
-        return "the nodes have yet to erase their logs";
+        return null;
     }
 }

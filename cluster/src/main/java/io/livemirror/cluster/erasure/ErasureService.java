@@ -1,5 +1,6 @@
 package io.livemirror.cluster.erasure;
 
+import io.livemirror.cluster.workspace.TableFileCollector;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.source.host.SourceHost;
@@ -43,12 +44,12 @@ public final class ErasureService {
     private final PeerCalls.Endpoint<Erasure.Request, Erasure.Response> endpoint;
 
     public ErasureService(
-            CatalogService catalogs, ObjectStore objectStore, StorageEngine storage, SourceHost host, PeerCalls calls) {
+            CatalogService catalogs, ObjectStore objectStore, StorageEngine storage, SourceHost host, TableFileCollector tableFiles, PeerCalls calls) {
         this.catalogs = catalogs;
         endpoint = calls.addEndpoint(Erasure.Request.class, Erasure.Response.class, request -> {
             workers.values().removeIf(worker -> System.nanoTime() - worker.requestNanos > IDLE_TIMEOUT_NANOS);
             Worker worker = workers.computeIfAbsent(
-                    request.id(), _ -> new Worker(new NodeErasure(catalogs, objectStore, storage, host)));
+                    request.id(), _ -> new Worker(new NodeErasure(catalogs, objectStore, storage, host, tableFiles, request.scope())));
             worker.requestNanos = System.nanoTime();
             if (worker.isRunning.compareAndSet(false, true)) {
                 Thread.startVirtualThread(() -> worker.handleRequest(request));
@@ -58,8 +59,7 @@ public final class ErasureService {
         });
     }
 
-    /** Returns the erasure of the rows of {@code tableIds} that were deleted or replaced up to {@code timestampMicros}. */
-    public Erasure createErasure(Set<Integer> tableIds, long timestampMicros) {
-        return new Erasure(catalogs, endpoint, Set.copyOf(tableIds), timestampMicros);
+    public Erasure createErasure(ErasureScope scope) {
+        return new Erasure(catalogs, endpoint, scope);
     }
 }

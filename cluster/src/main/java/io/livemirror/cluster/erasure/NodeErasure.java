@@ -1,5 +1,8 @@
 package io.livemirror.cluster.erasure;
 
+import io.livemirror.cluster.workspace.TableFileErasure;
+import io.livemirror.cluster.workspace.TableFileCollector;
+import io.livemirror.catalog.TableFile;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.host.MemberReport;
@@ -29,6 +32,10 @@ final class NodeErasure {
     private final ObjectStore objectStore;
     private final StorageEngine storage;
     private final SourceHost host;
+    private final ErasureScope scope;
+    private final TableFileErasure replacedTableFiles;
+    /** Until all nodes have deleted the replaced files, an old transaction can rewrite one into a file that it then fails to commit. */
+    private final TableFileErasure abandonedTableFiles;
     /** The purges whose obsolete objects have all been deleted. */
     private final Set<Map.Entry<Integer, Predicate<ObjectName>>> completedSelections = new HashSet<>();
     /** By source id, the last entry that can have an erased row. */
@@ -38,21 +45,31 @@ final class NodeErasure {
     private boolean areLogsTruncated;
     private boolean isCacheErased;
 
-    NodeErasure(CatalogService catalogs, ObjectStore objectStore, StorageEngine storage, SourceHost host) {
+    NodeErasure(CatalogService catalogs, ObjectStore objectStore, StorageEngine storage, SourceHost host, TableFileCollector tableFiles, ErasureScope scope) {
         this.catalogs = catalogs;
         this.objectStore = objectStore;
         this.storage = storage;
         this.host = host;
+        this.scope = scope;
+        replacedTableFiles = tableFiles.createErasure(scope::coversFileTag);
+        abandonedTableFiles = tableFiles.createErasure(scope::coversFileTag);
     }
 
     Erasure.Response advanceErasure(Erasure.Request request) throws IOException {
         if (request.phase() == Erasure.Phase.OBJECTS) {
-            return purgeStores(request);
+            String obstacle = replacedTableFiles.advanceErasure();
+            return obstacle == null && scope.coversSources() ? purgeStores(request) : Erasure.Response.ofObstacle(obstacle);
         }
-        Optional<String> obstacle =
-                host.callNode(node -> Optional.ofNullable(eraseLog(node, request.timestampMicros())));
+        Optional<String> obstacle = Optional.ofNullable(abandonedTableFiles.advanceErasure());
+        if (obstacle.isEmpty() && scope.coversSources()) {
+            obstacle = host.callNode(node -> Optional.ofNullable(eraseLog(node, scope.timestampMicros())));
+        }
         if (obstacle.isEmpty() && !isCacheErased) {
-            objectStore.discardDeletedCopies("sources/");
+            objectStore.discardDeletedCopies(TableFile.KEY_PREFIX);
+            if (scope.coversSources()) {
+                objectStore.discardDeletedCopies("sources/");
+                storage.deleteEarlierRowCopies();
+            }
 
             isCacheErased = true;
         }
@@ -68,10 +85,10 @@ final class NodeErasure {
             SourceStore store = entry.getValue();
             PurgeProgress progress = store.requestPurge(new PurgeRequest(
                     request.id(),
-                    request.tableIds(),
+                    scope.tableIds(),
                     isStaged(sourceId)
-                            ? Math.min(request.timestampMicros(), store.getWatermark())
-                            : request.timestampMicros(),
+                            ? Math.min(scope.timestampMicros(), store.getWatermark())
+                            : scope.timestampMicros(),
                     ObjectName.parseName(request.cleanNames().getOrDefault(sourceId, ""))));
             obstacle = progress.obstacle() == null ? obstacle : describeSource(sourceId, progress.obstacle());
             if (progress.firstCleanName() != null) {

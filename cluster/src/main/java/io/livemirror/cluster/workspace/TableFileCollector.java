@@ -1,5 +1,6 @@
 package io.livemirror.cluster.workspace;
 
+import java.util.function.Predicate;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.TableFile;
@@ -69,12 +70,33 @@ public final class TableFileCollector implements AutoCloseable {
         if (!catalog.features().hasLevel3()) {
             return;
         }
+        unreferencedKeys = findUnreferencedKeys(catalog, listUnlistedKeys(catalog));
+        for (String key : unreferencedKeys) {
+            if (previousKeys.contains(key)) {
+                store.deleteFile(key);
+            }
+        }
+    }
+
+    /** Returns the deletion of this node's replaced files whose tags {@code fileTags} accepts. */
+    public TableFileErasure createErasure(Predicate<String> fileTags) {
+        return new TableFileErasure(this, store, catalogs, fileTags);
+    }
+
+    /** Returns this node's files that {@code catalog} does not list, and closes all such files. */
+    Set<String> listUnlistedKeys(Catalog catalog) throws IOException {
         Set<String> listedKeys = Set.copyOf(catalog.getWorkspaces().listFileKeys());
         store.openFiles.retainFiles(listedKeys);
         Set<String> keys = listOwnKeys(catalog);
         keys.removeAll(listedKeys);
+        return keys;
+    }
+
+    /** Returns those of {@code candidateKeys} to which neither a lease nor the newest catalog refers. */
+    Set<String> findUnreferencedKeys(Catalog catalog, Set<String> candidateKeys) throws IOException {
+        Set<String> keys = new HashSet<>(candidateKeys);
         if (keys.isEmpty()) {
-            return;
+            return keys;
         }
         leaseQueries
                 .callNodes(catalog.nodes().keySet(), new LeaseQuery(nodeId))
@@ -86,12 +108,7 @@ public final class TableFileCollector implements AutoCloseable {
         Catalog newest = catalogs.refresh();
         newest.getWorkspaces().listFileKeys().forEach(keys::remove);
         keys.removeIf(key -> belongsToPeer(key, newest));
-        unreferencedKeys = keys;
-        for (String key : keys) {
-            if (previousKeys.contains(key)) {
-                store.objectStore.delete(key);
-            }
-        }
+        return keys;
     }
 
     @Override

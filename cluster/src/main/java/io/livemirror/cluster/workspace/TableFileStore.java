@@ -34,6 +34,8 @@ public final class TableFileStore implements AutoCloseable {
 
     private final int nodeId;
     private final Set<FileLease> leases = ConcurrentHashMap.newKeySet();
+    /** The files of this process that are part of no commit with an unknown result. */
+    private final Set<String> settledKeys = ConcurrentHashMap.newKeySet();
 
     public TableFileStore(int nodeId, ObjectStore objectStore, BufferPool pool) {
         this.nodeId = nodeId;
@@ -102,14 +104,35 @@ public final class TableFileStore implements AutoCloseable {
         return TableFile.KEY_PREFIX + writerNodeId + "/";
     }
 
-    String createKey() {
-        return formatKeyPrefix(nodeId) + UUID.randomUUID();
+    String createKey(String fileTag) {
+        return formatKeyPrefix(nodeId) + fileTag + "." + UUID.randomUUID();
+    }
+
+    static String parseFileTag(String key) {
+        return key.replaceAll(".*/|\\..*", "");
+    }
+
+    /** Records that a commit of the files of {@code lease} has failed, so that its catalog version may still arrive. */
+    public void recordFailedCommit(FileLease lease) {
+        Set<String> keys = new HashSet<>();
+        lease.collectKeys(keys);
+        settledKeys.removeAll(keys);
+    }
+
+    boolean isSettled(String key) {
+        return settledKeys.contains(key);
+    }
+
+    void deleteFile(String key) throws IOException {
+        objectStore.delete(key);
+        settledKeys.remove(key);
     }
 
     void uploadFile(String key, MemorySegment content, FileLease lease) {
         lease.addKeys(List.of(key));
         try {
             objectStore.put(key, content);
+            settledKeys.add(key);
         } catch (IOException e) {
             throw new LivemirrorException(SqlState.IO_ERROR, "cannot write object %s: %s".formatted(key, e), e);
         }

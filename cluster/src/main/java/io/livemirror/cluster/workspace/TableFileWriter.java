@@ -59,6 +59,7 @@ public final class TableFileWriter implements AutoCloseable {
     private final TableFileStore store;
     private final FileLease lease;
     private final TableSchema table;
+    private final String fileTag;
     private final MemoryReservation memory;
     private final LongConsumer quotaCheck;
     private final Queue<Task> tasks = new ArrayDeque<>();
@@ -74,10 +75,11 @@ public final class TableFileWriter implements AutoCloseable {
 
     /** {@code quotaCheck} receives the total size of the files so far. */
     public TableFileWriter(
-            TableFileStore store, FileLease lease, TableSchema table, MemoryPool pool, LongConsumer quotaCheck) {
+            TableFileStore store, FileLease lease, TableSchema table, String fileTag, MemoryPool pool, LongConsumer quotaCheck) {
         this.store = store;
         this.lease = lease;
         this.table = table;
+        this.fileTag = fileTag;
         this.quotaCheck = quotaCheck;
         memory = pool.createReservation();
     }
@@ -264,9 +266,9 @@ public final class TableFileWriter implements AutoCloseable {
     private TableFile writeFile(List<ColumnSchema> columns, int rowCount, IntFunction<List<ColumnSlice>> slices) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
-            // Training a compressor would cost far more than encoding a few rows.
+            // Training a compressor would cost far more than encoding a few rows. An input's symbols have fragments of its deleted rows.
             DataFileWriter writer = new DataFileWriter(
-                    output, rowCount, rowCount < EncodedColumn.BLOCK_ROW_COUNT ? null : new HashMap<>(), true);
+                    output, rowCount, rowCount < EncodedColumn.BLOCK_ROW_COUNT ? null : DataFileWriter.NEW_SYMBOLS, true);
             for (int index = 0; index < columns.size(); index++) {
                 checkOpen();
                 writer.writeColumn(columns.get(index).id(), columns.get(index).type(), slices.apply(index));
@@ -275,7 +277,7 @@ public final class TableFileWriter implements AutoCloseable {
         } catch (IOException e) {
             throw new IllegalStateException("writing to memory failed", e);
         }
-        TableFile file = new TableFile(store.createKey(), rowCount, output.size(), null);
+        TableFile file = new TableFile(store.createKey(fileTag), rowCount, output.size(), null);
         if (output.size() <= MAX_STAGED_BYTES && rowCount <= MAX_STAGED_ROW_COUNT) {
             return new TableFile(file.key(), rowCount, output.size(), output.toByteArray());
         }

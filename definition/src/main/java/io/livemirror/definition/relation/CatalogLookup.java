@@ -1,5 +1,6 @@
 package io.livemirror.definition.relation;
 
+import io.livemirror.sql.binder.CurrentNames;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.ViewDefinition;
@@ -169,6 +170,12 @@ public final class CatalogLookup implements RelationLookup {
 
     public static List<Column> bindViewColumns(Catalog catalog, ViewDefinition view) {
         return planView(catalog, view).columns();
+    }
+
+    /** Returns the text of {@code view} with the current names of what it reads. */
+    static String formatCurrentText(Catalog catalog, ViewDefinition view) {
+        Relation.View relation = ViewBindings.createRelation(catalog, view);
+        return CurrentNames.formatQuery(relation, new CatalogLookup(catalog, (_, _) -> relation, _ -> NO_STATISTICS, view, null));
     }
 
     /** Plans a query for all columns of {@code view}, which need not be in {@code catalog}. */

@@ -1,5 +1,7 @@
 package io.livemirror.definition.relation;
 
+import java.util.regex.Pattern;
+import java.util.Objects;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.HiddenColumns;
 import io.livemirror.catalog.RoleDefinition;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a catalog for pg_catalog, and keeps the latest description. Thread-safe. */
 public final class MetadataCache {
+    private static final Pattern POLICY_QUERY_PATTERN = Pattern.compile("(?s)^SELECT FROM (?:\"[^\"]*\"|[^\" ])+ WHERE \\((.*)\\)$");
+
     private record Entry(Catalog catalog, DatabaseMetadata metadata) {}
 
     private volatile @Nullable Entry latest;
@@ -139,7 +143,25 @@ public final class MetadataCache {
                                 .name())
                         .sorted()
                         .toList(),
-                policy.conditionText());
+                formatCondition(catalog, policy));
+    }
+
+    private static String formatCondition(Catalog catalog, RowSecurity.Policy policy) {
+        try {
+            String query = CatalogLookup.formatCurrentText(catalog, Objects.requireNonNull(catalog.views().get(policy.viewId())));
+            return POLICY_QUERY_PATTERN.matcher(query).replaceFirst("$1");
+        } catch (LivemirrorException e) {
+            rethrowStatementFailure(e);
+            return policy.conditionText();
+        }
+    }
+
+    /** A failure of the calling statement says nothing about a view, and must not be cached. */
+    private static void rethrowStatementFailure(LivemirrorException failure) {
+        ThreadBudget.checkCancellation();
+        if (failure.getSqlState() == SqlState.OUT_OF_MEMORY || failure.getSqlState() == SqlState.QUERY_CANCELED) {
+            throw failure;
+        }
     }
 
     private static List<Long> listReferencedOids(ViewDefinition view) {
@@ -166,11 +188,7 @@ public final class MetadataCache {
                     .map(column -> new Attribute(column.name(), column.type(), true, null))
                     .toList();
         } catch (LivemirrorException e) {
-            // A failure of the calling statement says nothing about the view, and must not be cached.
-            ThreadBudget.checkCancellation();
-            if (e.getSqlState() == SqlState.OUT_OF_MEMORY || e.getSqlState() == SqlState.QUERY_CANCELED) {
-                throw e;
-            }
+            rethrowStatementFailure(e);
             // A source's schema change can invalidate a view. Queries on it report why; other relations stay listed.
             attributes = List.of();
         }

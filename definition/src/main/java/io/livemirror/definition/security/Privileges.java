@@ -99,6 +99,17 @@ public final class Privileges {
                 && rights.hasNamespacePrivilege(table.schemaName(), Namespace.Privilege.USAGE);
     }
 
+    /** Returns whether a query scans rows that a policy or a view can hide from {@code reader}. Its counters would reveal them. */
+    public static boolean scansHiddenRows(RoleDefinition reader, Catalog catalog, List<RelationRead> reads) {
+        for (RelationRead read : reads) {
+            if (read.relation() instanceof Relation.MirroredTable table
+                    && (read.isThroughView() ? !canReadWholeTable(reader, catalog, table.schema()) : table.policies() != null)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Checks a privilege on a schema, or on the database if {@code schemaName} is null. */
     public static void requireNamespacePrivilege(
             RoleRights rights, @Nullable String schemaName, Namespace.Privilege privilege) {

@@ -93,10 +93,18 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
         });
     }
 
+    private NamedColumn resolveColumn(ColumnName name) {
+        NamedColumn column = scope.resolveColumn(name.parts());
+        if (!context.openViews.isEmpty()) {
+            context.openViews.getLast().currentNames.recordColumnName(name, column);
+        }
+        return column;
+    }
+
     /** Binds an expression whose value may be a record. */
     NamedColumn bindColumn(ExpressionNode node) {
         return BindingErrors.runAtPosition(node.position(), () -> switch (node) {
-            case ColumnName name -> scope.resolveColumn(name.parts());
+            case ColumnName name -> resolveColumn(name);
             case Star star when !star.qualifier().isEmpty() -> scope.resolveRecord(star.qualifier());
             case FunctionCall call
             when ExpressionResolver.isSetReturning(call.name().name()) -> new FunctionBinder(this).bindSetColumn(call);
@@ -122,7 +130,7 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
             case ExpressionNode.IntervalConstant interval ->
                 ExpressionResolver.resolveInterval(interval.text(), interval.firstField(), interval.lastField());
             case Parameter parameter -> context.parameters.bindParameter(parameter.number() - 1);
-            case ColumnName name -> scope.resolveColumn(name.parts()).getScalarValue();
+            case ColumnName name -> resolveColumn(name).getScalarValue();
             case Operator operator -> bindOperator(operator);
             case Logical logical -> bindLogical(logical);
             case Not not -> new Expression.Not(bindCondition(not.operand(), "NOT"));

@@ -82,7 +82,7 @@ record PolicyBinder(BindingContext context) {
         }
         int initialQueryCount = context.getOutermostQueries().size();
         FromBinder.BoundFrom from = FromBinder.BoundFrom.of(
-                new BoundQuery(input.plan(), expansion.restoreColumns(table, input.columns(), reference)),
+                new BoundQuery(input.plan(), expansion.restoreColumns(name, table, input.columns(), reference)),
                 name.schemaName(),
                 name.name(),
                 null);

@@ -97,7 +97,7 @@ final class RelationBinder {
                         () -> readColumnNames.add(column.name())))
                 .toList();
         if (enclosingView != null && reference != null) {
-            columns = enclosingView.restoreColumns(relation, columns, reference);
+            columns = enclosingView.restoreColumns(name, relation, columns, reference);
         }
         String schemaName = switch (relation) {
             case Relation.MirroredTable mirroredTable -> mirroredTable.schema().schemaName();

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class ViewExpansion {
     private static final Set<String> BIT_FUNCTION_NAMES = Set.of("to_hex", "to_oct", "to_bin", "<<", ">>");
 
+    final CurrentNames currentNames = new CurrentNames();
     private final BindingContext context;
     private final Relation.View view;
 
@@ -121,7 +122,8 @@ public final class ViewExpansion {
     }
 
     /** Returns the columns of {@code relation} with their recorded names and positions. No name refers to an unused one. */
-    List<NamedColumn> restoreColumns(Relation relation, List<NamedColumn> current, ViewBinding.Reference reference) {
+    List<NamedColumn> restoreColumns(QualifiedName name, Relation relation, List<NamedColumn> current, ViewBinding.Reference reference) {
+ currentNames.recordRelationName(name, relation);
         List<NamedColumn> columns = new ArrayList<>();
         for (int index = 0; index < reference.columnCount(); index++) {
             columns.add(NamedColumn.of("\0" + context.allocator.allocateId(), Literal.ofNull(DataType.TEXT)));
@@ -145,7 +147,8 @@ public final class ViewExpansion {
             } else if (recorded.type() != null) {
                 column = restoreType(column, recorded.type());
             }
-            columns.set(recorded.index(), column.withName(recorded.name()));
+            currentNames.addColumn(name, relation, recorded.name(), column);
+columns.set(recorded.index(), column.withName(recorded.name()));
         }
         current.stream().filter(NamedColumn::isHidden).forEach(columns::add);
         return columns;

@@ -36,10 +36,10 @@ public interface CatalogSession {
 
     boolean hasRightsOf(String roleName, long groupOid);
 
-    /** Returns the recent number of live rows of a mirrored table, or 0 for another relation. */
+    /** Returns the recent number of live rows of a table, or -1 if its row policies apply to the role. */
     long estimateRowCount(RelationMetadata relation);
 
-    /** Returns the recent size of a mirrored table's files, or 0 for another relation. */
+    /** Returns the recent size of a table's files, or 0 for another relation or if its row policies apply to the role. */
     long estimateByteCount(RelationMetadata relation);
 
     /** Cancels the statement of a session on any node, or ends that session. Returns false if there is none. */

@@ -213,7 +213,7 @@ final class RelationRows {
                         .setValue("relid", table.oid())
                         .setValue("schemaname", table.schemaName())
                         .setValue("relname", table.name())
-                        .setValue("n_live_tup", session.estimateRowCount(table)));
+                        .setValue("n_live_tup", Math.max(0, session.estimateRowCount(table))));
     }
 
     List<VirtualRow> listRules() {

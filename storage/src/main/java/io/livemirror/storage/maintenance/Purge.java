@@ -107,7 +107,6 @@ final class Purge {
             case EARLIER_JOBS -> {
                 if (term == null ? firstCleanName != null && !scheduler.blocksCheckpoint() : !hasEarlierJobs) {
                     enterStage(Stage.FILES, term);
-                    context.jobs().runInBackground(source.objects().getRowCopyFiles()::deleteEarlierCopies);
                     firstCleanName = term == null ? firstCleanName : getSkippedName();
                     tables.getTables().forEach(table -> endRowIds.put(table, table.getNextRowId()));
                 }
