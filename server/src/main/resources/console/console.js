@@ -6,7 +6,8 @@ import { showSources, showUnknownSources } from "./sources.js";
 import { showWelcome } from "./welcome.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
-let lastRefresh = null;
+const readTimesByPageName = new Map();
+let knownNodes = [];
 
 function getPageName() {
   const name = location.hash.slice(1);
@@ -22,21 +23,23 @@ function showPage() {
 
 function showSummary(text, isHealthy, links = []) {
   const summary = Object.assign(document.getElementById("summary"), { className: isHealthy ? "" : "unhealthy" });
-  updateChildren(summary, [createElement("span", text), ...links], { keepsSelection: false });
+  updateChildren(summary, [createElement("span", text), ...links]);
 }
 
 function showError(error) {
   document.body.classList.add("outdated");
   showUnknownSources();
-  const note = lastRefresh ? ` The figures below are old, from ${lastRefresh.time.toLocaleTimeString()}.` : "";
-  const links = (lastRefresh?.nodes ?? []).map((node) =>
+  const readTime = readTimesByPageName.get(getPageName());
+  const note = readTime ? ` The figures below are old, from ${readTime.toLocaleTimeString()}.` : "";
+  const links = knownNodes.map((node) =>
     Object.assign(createElement("a", `Node ${node.node_id}`), { href: `//${node.host.includes(":") ? `[${node.host}]` : node.host}:${node.http_port}/` }));
   showSummary(error.message + note, false, links.filter((link) => link.origin !== location.origin));
 }
 
 async function refreshPage() {
-  if (Object.hasOwn(TABLE_PAGES, getPageName())) {
-    await refreshTablePage(getPageName());
+  const pageName = getPageName();
+  if (Object.hasOwn(TABLE_PAGES, pageName)) {
+    readTimesByPageName.set(pageName, await refreshTablePage(pageName));
   }
 }
 
@@ -47,9 +50,10 @@ async function refreshSummary() {
   ]);
   const { text, isHealthy } = showSources(sources);
   const downNodes = nodes.filter((node) => node.state === "down");
-  lastRefresh = { time: new Date(), nodes };
+  readTimesByPageName.set("sources", new Date());
+  knownNodes = nodes;
   document.body.classList.remove("outdated");
-  showWelcome(sources.length === 0, nodes.find((node) => node.state === "up"));
+  showWelcome(sources, nodes.find((node) => node.state === "up"));
   const sentences = [text, ...downNodes.map((node) => `Node ${node.node_id} is down.`)];
   showSummary(sentences.join(" "), isHealthy && downNodes.length === 0);
 }

@@ -4,10 +4,11 @@ export function createElement(tagName, text = "", className = "") {
   return Object.assign(document.createElement(tagName), { textContent: text, className });
 }
 
-/** Creates a button that runs an asynchronous action once. */
-export function createActionButton(label, action) {
+/** Creates a button that runs an asynchronous action once. Rows move under a pointer or a finger, so question names the action's target. */
+export function createActionButton(label, question, action) {
   const button = createElement("button", label);
   button.onclick = ({ currentTarget }) => {
+    if (!confirm(question)) return;
     currentTarget.disabled = true;
     action().catch((error) => {
       currentTarget.disabled = false;
@@ -19,9 +20,9 @@ export function createActionButton(label, action) {
 
 /**
  * Gives parent the content of children, but keeps the existing nodes, and with them the scroll position, focus and
- * selection. An element with data-key keeps its index among its siblings, and new ones are appended.
+ * selection of unchanged text. An element with data-key keeps its index among its siblings, and new ones are appended.
  */
-export function updateChildren(parent, children, { keepsSelection = true } = {}) {
+export function updateChildren(parent, children) {
   const getKey = (node, index) => node.dataset?.key ?? `${index} ${node.nodeName}`;
   const oldNodes = new Map([...parent.childNodes].map((node, index) => [getKey(node, index), node]));
   children.forEach((child, index) => {
@@ -30,9 +31,10 @@ export function updateChildren(parent, children, { keepsSelection = true } = {})
     if (!oldNode) {
       parent.append(child);
     } else if (oldNode instanceof Element) {
+      if (oldNode.className === "ended") oldNode.disabled = false;
       oldNode.className = child.className;
-      updateChildren(oldNode, [...child.childNodes], { keepsSelection });
-    } else if (oldNode.data !== child.data && !(keepsSelection && isSelected(oldNode))) {
+      updateChildren(oldNode, [...child.childNodes]);
+    } else if (oldNode.data !== child.data) {
       oldNode.data = child.data;
     }
   });
@@ -41,14 +43,10 @@ export function updateChildren(parent, children, { keepsSelection = true } = {})
   oldNodes.forEach((node) => {
     const button = keepsRows && node.querySelector("button");
     if (button) {
-      Object.assign(button, { disabled: true, textContent: "Ended" });
+      Object.assign(button, { disabled: true, textContent: "Ended", className: "ended" });
       node.className = "note";
     } else {
       node.remove();
     }
   });
-}
-
-function isSelected(node) {
-  return !getSelection().isCollapsed && getSelection().containsNode(node, true);
 }

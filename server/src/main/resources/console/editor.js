@@ -6,6 +6,9 @@ import { createResultTable } from "./table.js";
 // The suffix identifies this page's query in system.queries, so that it can be cancelled.
 const APPLICATION_NAME = `console ${crypto.getRandomValues(new Uint32Array(1))[0].toString(16)}`;
 const LIVE_INTERVAL_MILLIS = 500;
+const STORAGE_KEY = "sql";
+const SECRET_PATTERN = /password|:\/\//i;
+const editor = document.getElementById("sql-text");
 const runButton = document.getElementById("run");
 const cancelButton = document.getElementById("cancel");
 const liveCheckbox = document.getElementById("live");
@@ -15,7 +18,10 @@ export function initializeEditor() {
   runButton.addEventListener("click", runEditorText);
   cancelButton.addEventListener("click", cancelQuery);
   addEventListener("pagehide", () => cancelButton.click());
-  document.getElementById("sql-text").addEventListener("keydown", (event) => {
+  editor.value = sessionStorage.getItem(STORAGE_KEY) || editor.value;
+  // A browser can write its session storage to the disk.
+  editor.addEventListener("input", () => sessionStorage.setItem(STORAGE_KEY, SECRET_PATTERN.test(editor.value) ? "" : editor.value));
+  editor.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
       runButton.click();
     }
@@ -23,12 +29,13 @@ export function initializeEditor() {
 }
 
 async function runEditorText() {
-  const sql = document.getElementById("sql-text").value;
+  const sql = editor.value;
   setRunning(true);
   output.replaceChildren(createElement("p", "Running"));
   try {
     do {
       const response = await runSql(sql, APPLICATION_NAME);
+      if (!response.results.some((result) => result.command_tag)) throw new Error("The editor has no SQL statement.");
       output.replaceChildren(...renderResults(response));
       liveCheckbox.checked &&= response.results.every(isRepeatable);
       if (liveCheckbox.checked) await waitForNextRun();
@@ -89,6 +96,7 @@ function renderResult(result) {
     const ageMillis = Math.max(0, result.finished_at_micros - snapshotMicros) / 1000;
     facts.push(`snapshot ${formatTimestamp(snapshotMicros)}`, `${formatDuration(ageMillis)} old when the query finished`);
   }
-  const notes = [createElement("p", facts.join(" · "), "note"), ...result.notices.map((notice) => createElement("p", notice, "notice"))];
+  const notices = result.notices.filter((notice) => !notice.startsWith("snapshot_timestamp="));
+  const notes = [createElement("p", facts.join(" · "), "note"), ...notices.map((notice) => createElement("p", notice, "notice"))];
   return result.column_names.length === 0 ? notes : [...notes, createResultTable(result)];
 }

@@ -1,10 +1,13 @@
 import { STATUS_APPLICATION_NAME, queryStatus } from "./api.js";
-import { createActionButton, updateChildren } from "./dom.js";
+import { createActionButton, createElement, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration } from "./format.js";
 import { createColumnList, listRelations } from "./relations.js";
 import { createTable } from "./table.js";
 
-const createTextColumn = (title, name, className = "") => ({ title, className, getValue: (row) => row[name] ?? "" });
+const MAX_QUOTED_QUERY_LENGTH = 200;
+
+const createTextColumn = (title, name) => ({ title, getValue: (row) => row[name] ?? "" });
+const createQueryColumn = (title) => ({ title, className: "wrapped", getValue: (row) => createElement("div", row.query ?? "", "query") });
 const createNumberColumn = (title, name, format) => ({ title, className: "number", getValue: (row) => format(row[name]) });
 
 /** The pages that show one query of the system tables. */
@@ -52,12 +55,13 @@ export const TABLE_PAGES = {
       createTextColumn("Role", "role_name"),
       createTextColumn("Application", "application_name"),
       createNumberColumn("Elapsed", "elapsed_ms", formatDuration),
-      createTextColumn("Query", "query", "wrapped code"),
+      createQueryColumn("Query"),
       { title: "", getValue: createCancelButton },
     ],
   },
   history: {
     listRows: listSlowestQueries,
+    getReadTime: () => cachedHistory.readTime,
     getKey: (query) => query.query_id,
     isUnhealthy: (query) => query.sqlstate !== "00000",
     columns: [
@@ -68,7 +72,7 @@ export const TABLE_PAGES = {
       createNumberColumn("CPU", "cpu_ms", formatDuration),
       createNumberColumn("Scanned rows", "scanned_row_count", formatCount),
       createTextColumn("SQLSTATE", "sqlstate"),
-      createTextColumn("Slowest queries of the last 24 hours", "query", "wrapped code"),
+      createQueryColumn("Slowest queries of the last 24 hours"),
     ],
   },
   pins: {
@@ -87,9 +91,11 @@ export const TABLE_PAGES = {
   },
 };
 
+/** Returns the time at which the rows were read. */
 export async function refreshTablePage(pageName) {
   const page = TABLE_PAGES[pageName];
   updateChildren(document.querySelector(`[data-page=${pageName}]`), [createTable(page.columns, await page.listRows(), page)]);
+  return page.getReadTime?.() ?? new Date();
 }
 
 const HISTORY_REFRESH_INTERVAL_MILLIS = 30_000;
@@ -101,13 +107,14 @@ async function listSlowestQueries() {
     const rows = await queryStatus(`
       SELECT * FROM system.query_history WHERE started_at > now() - interval '24 hours' AND query !~* '(^|[( ])subscribe[( ]'
         AND application_name NOT IN ('${STATUS_APPLICATION_NAME}', 'warm-up') ORDER BY duration_ms DESC LIMIT 50`);
-    cachedHistory = { rows, expiryMillis: performance.now() + HISTORY_REFRESH_INTERVAL_MILLIS };
+    cachedHistory = { rows, readTime: new Date(), expiryMillis: performance.now() + HISTORY_REFRESH_INTERVAL_MILLIS };
   }
   return cachedHistory.rows;
 }
 
 function createCancelButton(query) {
-  return createActionButton("Cancel", () => queryStatus(`SELECT cancel_statement(${Number(query.process_id)}, '${query.started_at}')`));
+  const question = `Cancel this statement of ${query.role_name}, process ${query.process_id}?\n\n${query.query.slice(0, MAX_QUOTED_QUERY_LENGTH)}`;
+  return createActionButton("Cancel", question, () => queryStatus(`SELECT cancel_statement(${Number(query.process_id)}, '${query.started_at}')`));
 }
 
 function describeOwner(pin) {
@@ -117,7 +124,7 @@ function describeOwner(pin) {
 
 function createTerminateButton(pin) {
   if (pin.process_id === null) return "";
-  return createActionButton("End session", () => queryStatus(`
+  return createActionButton("End session", `End the session of ${describeOwner(pin)}?`, () => queryStatus(`
     SELECT pg_terminate_backend(process_id) FROM (SELECT DISTINCT process_id FROM system.pins
       WHERE process_id = ${Number(pin.process_id)} AND snapshot_id = ${BigInt(pin.snapshot_id)}) pins`));
 }

@@ -1,19 +1,20 @@
 const WINDOW_MILLIS = 120_000;
 /** Samples further apart are not joined, because nothing is known about the time between them. */
 const MAX_SAMPLE_INTERVAL_MILLIS = 3000;
-const LABEL_WIDTH = 52;
+const LABEL_WIDTH = 72;
 const LABEL_HEIGHT = 22;
 const MARGIN = 8;
-const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
 const TIME_FORMAT = new Intl.DateTimeFormat("en", { timeStyle: "medium", hourCycle: "h23" });
 
 /** A line plot of the last two minutes, from zero to a round maximum. */
 export class Plot {
   #canvas;
+  #formatValue;
   #samples = [];
 
-  constructor(canvas) {
+  constructor(canvas, formatValue) {
     this.#canvas = canvas;
+    this.#formatValue = formatValue;
   }
 
   /** A value of null is unknown, and leaves a gap. */
@@ -41,7 +42,7 @@ export class Plot {
       context.fillStyle = style.borderColor;
       context.fillRect(LABEL_WIDTH, Math.round(computeY(value)), width, 1);
       context.fillStyle = style.caretColor;
-      context.fillText(COMPACT_FORMAT.format(value), LABEL_WIDTH - MARGIN, computeY(value));
+      context.fillText(this.#formatValue(value), LABEL_WIDTH - MARGIN, computeY(value));
     }
     ["right", "center", "left"].forEach((textAlign, index) => {
       const timeMillis = endMillis - (index * WINDOW_MILLIS) / 2;
@@ -55,7 +56,7 @@ export class Plot {
     Object.assign(context, { strokeStyle: style.color, lineWidth: 2, lineJoin: "round" });
     context.stroke();
     const hasGaps = this.#samples.at(-1).value === null || samples.slice(1).some((sample) => sample.startsLine);
-    canvas.ariaLabel = `Plot from ${TIME_FORMAT.format(endMillis - WINDOW_MILLIS)} to ${TIME_FORMAT.format(endMillis)}${hasGaps ? ", with gaps" : ""}`;
+    canvas.ariaLabel = `Plot of ${samples.length} samples up to ${this.#formatValue(maximum)}, from ${TIME_FORMAT.format(endMillis - WINDOW_MILLIS)} to ${TIME_FORMAT.format(endMillis)}${hasGaps ? ", with gaps" : ""}`;
   }
 }
 

@@ -14,13 +14,13 @@ const COLUMNS_SQL = `
 const IS_READ_SQL = `source_name IN (SELECT name FROM system.sources WHERE NOT staged) AND NOT EXISTS (
   SELECT FROM system.reference_tables r WHERE (r.schema_name, r.table_name) = (t.schema_name, t.table_name) AND r.source_name <> t.source_name)`;
 const COUNTS_SQL = `
-  SELECT schema_name, table_name, coalesce(sum(live_row_count) FILTER (WHERE ${IS_READ_SQL}), 0) AS live_row_count, sum(dead_row_count) AS dead_row_count,
+  SELECT schema_name, table_name, sum(live_row_count * (${IS_READ_SQL})::int) AS live_row_count, sum(dead_row_count) AS dead_row_count,
     sum(file_count) AS file_count, sum(file_bytes) AS file_bytes, sum(rewrite_count) AS rewrite_count,
     string_agg(source_name || ': ' || state, ', ' ORDER BY source_name) FILTER (WHERE state <> 'ready') AS problem
   FROM system.tables t GROUP BY 1, 2`;
 const UNSERVED_SQL = `
   SELECT string_agg(name, ', ' ORDER BY name) AS names FROM system.sources
-  WHERE NOT staged AND (watermark IS NULL OR name NOT IN (SELECT source_name FROM system.tables))`;
+  WHERE NOT staged AND ((watermark IS NULL AND state <> 'finished') OR name NOT IN (SELECT source_name FROM system.tables))`;
 
 /** Lists the tables and views. A problem says why a table's counts do not cover all its rows. */
 export async function listRelations() {

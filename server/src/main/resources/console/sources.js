@@ -4,8 +4,8 @@ import { Plot } from "./plot.js";
 import { createTable } from "./table.js";
 
 const LAG_TARGET_MILLIS = 50;
-const lagPlot = new Plot(document.getElementById("lag-plot"));
-const ratePlot = new Plot(document.getElementById("rate-plot"));
+const lagPlot = new Plot(document.getElementById("lag-plot"), formatDuration);
+const ratePlot = new Plot(document.getElementById("rate-plot"), new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 }).format);
 let previous = { timeMillis: 0, changeCounts: new Map() };
 
 const CAUSES_BY_STAGE = {
@@ -34,23 +34,23 @@ export function showUnknownSources() {
   ratePlot.addSample(null);
 }
 
-/** Shows the rows of system.sources, and returns the cluster's summary. The table starts with problems and the slowest first. */
+/** Shows the rows of system.sources, and returns the cluster's summary. The rows are in order of name. */
 export function showSources(rows) {
   const timeMillis = performance.now();
   const sources = rows.map((row) => ({ ...row, problem: findProblem(row), rate: computeRate(row, timeMillis) }));
-  sources.sort((left, right) => Boolean(right.problem) - Boolean(left.problem) || right.lag_ms - left.lag_ms);
+  sources.sort((left, right) => computeSeverity(right) - computeSeverity(left) || (left.problem ? right.lag_ms - left.lag_ms : 0));
   const lags = sources.filter(holdsSnapshot).map((source) => (source.watermark === null ? null : source.lag_ms));
   const lagMillis = lags.length === 0 || lags.includes(null) ? null : Math.max(0, ...lags);
   const rate = sources.reduce((sum, source) => sum + source.rate, 0);
   lagPlot.addSample(lagMillis);
-  if (previous.changeCounts.size > 0) {
+  if (previous.timeMillis > 0) {
     ratePlot.addSample(rate);
   }
   previous = { timeMillis, changeCounts: new Map(rows.map((row) => [row.source_id, Math.max(row.change_count, getPreviousCount(row))])) };
   document.getElementById("lag-value").textContent = formatDuration(lagMillis) || "unknown";
   document.getElementById("rate-value").textContent = formatCount(rate);
-  const table = createTable(COLUMNS, sources, { isUnhealthy: (source) => source.problem, getKey: (source) => source.name });
-  updateChildren(document.getElementById("sources-table"), [table], { keepsSelection: false });
+  const table = createTable(COLUMNS, sources, { isUnhealthy: (source) => source.problem });
+  updateChildren(document.getElementById("sources-table"), [table]);
   return summarizeSources(sources);
 }
 
@@ -66,8 +66,14 @@ function summarizeSources(sources) {
   return { text: `${name}${lag}: ${problem}.${others}`, isHealthy: false };
 }
 
+/** A source that holds queries back comes first, then any other with a problem. */
+function computeSeverity(source) {
+  if (!source.problem) return 0;
+  return holdsSnapshot(source) ? 2 : 1;
+}
+
 function holdsSnapshot(source) {
-  return source.state !== "finished" && source.state !== "staged";
+  return source.state !== "finished" && source.staged !== "t";
 }
 
 /** Names the first stage of the data path that holds a source back, or returns null. */

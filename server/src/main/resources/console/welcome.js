@@ -1,7 +1,10 @@
-/** Shows, while the cluster has no source, the commands that add one. */
-export function showWelcome(isEmpty, node) {
-  document.getElementById("welcome").hidden = !isEmpty;
-  if (!isEmpty || !node) return;
+/** Shows the commands that add a source, until one has a connector or has received data. */
+export function showWelcome(sources, node) {
+  const welcome = document.getElementById("welcome");
+  // A new source has no leader for a moment, and an old one has no watermark in an outage.
+  const emptyStates = welcome.hidden ? ["waiting"] : ["waiting", "unavailable"];
+  welcome.hidden = !sources.every((source) => source.kind === "pushed" && emptyStates.includes(source.state));
+  if (welcome.hidden || !node || document.getElementById("log-commands").textContent) return;
   const tls = location.protocol === "https:" ? " --ca-certificate ca.crt" : "";
   const sql = `livemirror sql --host ${node.host} --port ${node.sql_port}${tls} -c`;
   document.getElementById("postgres-commands").textContent = [

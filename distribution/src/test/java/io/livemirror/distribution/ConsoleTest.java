@@ -107,6 +107,7 @@ class ConsoleTest {
         waitUntil(() -> assertThat(browser.listTexts("#results .note")).hasSize(2));
         assertThat(browser.listTexts("#results .note").getFirst())
                 .contains("snapshot 2020-01-02 03:04:05.678901 UTC", " days old");
+        assertThat(browser.listTexts("#results .notice")).isEmpty();
         assertThat(browser.listTexts("#results .note").getLast())
                 .contains("First 1,000 rows")
                 .doesNotContain("snapshot");
@@ -131,6 +132,7 @@ class ConsoleTest {
         waitUntil(() -> assertThat(browser.listTexts("[data-page=queries] td")).contains(query));
         assertNoInjectedElement();
         browser.findElement("[data-page=queries] button").click();
+assertThat(browser.answerDialog(true)).contains("livemirror", query);
         waitUntil(() -> assertThat(execution).isDone());
         assertThatThrownBy(execution::get).hasMessageContaining("user request");
     }
@@ -140,8 +142,12 @@ class ConsoleTest {
         openPage(3, "#nodes");
         waitUntil(() -> assertThat(browser.listTexts("[data-page=nodes] td:nth-child(2)"))
                 .containsExactly("up", "up", "up"));
+        browser.findElement("nav a[href='#sql']").click();
         cluster.getProcesses().stopNode(3);
         try {
+            browser.findElement("nav a[href='#tables']").click();
+            waitUntil(() -> assertThat(browser.getText("#summary")).contains("This node does not answer").doesNotContain("figures below"));
+            browser.findElement("nav a[href='#nodes']").click();
             waitUntil(() -> assertThat(browser.getText("#summary"))
                     .contains("This node does not answer", "figures below are old"));
             assertThat(browser.listTexts("#summary a")).containsExactly("Node 1", "Node 2");
@@ -211,6 +217,10 @@ class ConsoleTest {
                     .asString()
                     .contains("forgotten", "idle in transaction"));
             browser.findElement("[data-page=pins] button").click();
+            assertThat(browser.answerDialog(false)).contains("forgotten");
+            assertThat(connection.isValid(5)).isTrue();
+            browser.findElement("[data-page=pins] button").click();
+            browser.answerDialog(true);
             waitUntil(() -> assertThat(browser.listTexts("[data-page=pins] td")).containsExactly("No rows"));
             assertThat(connection.isValid(5)).isFalse();
         }
@@ -242,6 +252,70 @@ class ConsoleTest {
                   document.title = rates.join(' ');
                 })""");
         waitUntil(() -> assertThat(browser.evaluateScript("document.title")).isEqualTo("0 0 0"));
+    }
+
+    @Test
+    void stagedSourceWithErrorDoesNotTakeOverLagAndBanner() throws IOException {
+        openPage(1, "#sql");
+        browser.evaluateScript("""
+                void import('./sources.js').then(({ showSources }) => {
+                  const active = { state: 'active', staged: 'f', watermark: '2020', leader_node_id: 1, lag_ms: 1 };
+                  const { text } = showSources([
+                    { ...active, name: 'a' }, { ...active, name: 'b', lag_ms: 2 },
+                    { ...active, name: 'c', state: 'error', staged: 't', error: 'refused', lag_ms: 9000000 },
+                    { ...active, name: 'd', lag_ms: 25000 }]);
+                  const names = [...document.querySelectorAll('#sources-table td:first-child')].map((cell) => cell.textContent);
+                  document.title = [names, document.getElementById('lag-value').textContent, text].join('|');
+                })""");
+        waitUntil(() -> assertThat(browser.evaluateScript("document.title")).startsWith("d,c,a,b|25 s|d is 25 s behind"));
+        waitUntil(() -> assertThat(browser.findElement("#lag-plot").getDomAttribute("aria-label")).contains(" days,"));
+    }
+
+    @Test
+    void rowThatReturnsHasAWorkingButtonAndCurrentText() throws Exception {
+        FutureTask<Object> first = new FutureTask<>(() -> cluster.queryRows("SELECT pg_sleep(3598)" + "\n, 1".repeat(200)));
+        FutureTask<Object> second = new FutureTask<>(() -> cluster.queryRows("SELECT pg_sleep(3597)"));
+        String buttons = "[data-page=queries] button";
+        try {
+            Thread.ofVirtual().start(first);
+            openPage(2, "#queries");
+            waitUntil(() -> assertThat(browser.listTexts(buttons)).hasSize(1));
+            Thread.ofVirtual().start(second);
+            waitUntil(() -> assertThat(browser.listTexts(buttons)).hasSize(2));
+            assertThat(browser.findElement("[data-page=queries] tbody tr").getSize().getHeight()).isLessThan(200);
+
+            // The responses omit the first query, as they do while its node is paused.
+            browser.findElement("[data-page=queries] tbody td").click();
+            browser.evaluateScript("""
+                    void (Response.prototype.json = async function () {
+                      const response = JSON.parse(await this.text());
+                      response.results[0].rows = response.results[0].rows.filter((row) => window.isResumed || !row.join().includes('(3598)'));
+                      return response;
+                    })""");
+            waitUntil(() -> assertThat(browser.listTexts(buttons)).containsExactly("Ended", "Cancel"));
+            String elapsedCell = "[data-page=queries] td.number";
+            String elapsedText = browser.getText(elapsedCell);
+            browser.evaluateScript("getSelection().selectAllChildren(document.querySelector('%s')), window.isResumed = true".formatted(elapsedCell));
+            waitUntil(() -> assertThat(browser.getText(elapsedCell)).isNotEqualTo(elapsedText));
+            browser.findElement(buttons).click();
+            assertThat(browser.answerDialog(true)).contains("3598");
+            assertThatThrownBy(first::get).hasMessageContaining("user request");
+            assertThat(second).isNotDone();
+        } finally {
+            cluster.execute("SELECT pg_cancel_backend(process_id) FROM system.queries WHERE query LIKE 'SELECT pg_sleep%'");
+        }
+        assertThatThrownBy(second::get).hasMessageContaining("user request");
+    }
+
+    @Test
+    void editorKeepsTextWithoutSecretsAndReportsEmptyScript() throws IOException {
+        openPage(1, "#sql");
+        runInEditor("-- a comment");
+        waitUntil(() -> assertThat(browser.getText("#results")).contains("no SQL statement"));
+        browser.reloadPage();
+        assertThat(browser.findElement("#sql-text").getDomProperty("value")).isEqualTo("-- a comment");
+        browser.findElement("#sql-text").sendKeys(" PASSWORD 'secret'");
+        assertThat(browser.evaluateScript("JSON.stringify(sessionStorage)")).doesNotContain("secret");
     }
 
     @Test
@@ -382,12 +456,20 @@ class ConsoleTest {
                     .formatted(URLEncoder.encode(password, StandardCharsets.UTF_8), basePort + 2));
             waitUntil(() -> assertThat(browser.getText("#welcome"))
                     .contains("--port " + basePort, ":" + (basePort + 1) + " --ca-certificate"));
+            waitUntil(() -> assertThat(browser.findElement("#rate-plot").getDomAttribute("aria-label")).startsWith("Plot of"));
             browser.findElement("nav a[href='#sql']").click();
             runInEditor("CREATE SOURCE silent");
             browser.findElement("nav a[href='#sources']").click();
             waitUntil(() -> assertThat(browser.listTexts("#sources-table td")).startsWith("silent", "unknown"));
             assertThat(browser.getText("#lag-value")).isEqualTo("unknown");
-            assertThat(browser.findElement("#welcome").isDisplayed()).isFalse();
+            assertThat(browser.getText("#welcome")).contains("livemirror ingest");
+
+            browser.findElement("nav a[href='#sql']").click();
+            runInEditor("CREATE TABLE t (id int PRIMARY KEY); COMMIT; ALTER SOURCE silent FINISH");
+            browser.findElement("nav a[href='#tables']").click();
+            waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] td:nth-child(3)")).containsExactly("ready"));
+            browser.findElement("nav a[href='#sources']").click();
+            waitUntil(() -> assertThat(browser.findElement("#welcome").isDisplayed()).isFalse());
         } finally {
             secure.kill();
         }
