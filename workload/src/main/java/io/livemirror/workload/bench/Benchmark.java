@@ -147,7 +147,7 @@ public final class Benchmark {
             History history = run.finishRun(List.of());
             activity.evaluateRun(history.observations());
             List<Observation> ordinaryQueries = history.observations().stream()
-                    .filter(query -> !activity.isUncachedScan(query) && query.excludedSourceIndex() == null)
+                    .filter(query -> !activity.isAddedDashboard(query) && query.excludedSourceIndex() == null)
                     .toList();
             List<TimeWindow> disruptions = new ArrayList<>(activity.getDisruptions());
             double changeRate = load.changeRate();

@@ -36,6 +36,8 @@ public enum Scenario {
     RESTART,
     /** Commits a bulk transaction once a minute. */
     LARGE_TRANSACTION,
+    /** Copies {@code parcel} with CREATE TABLE AS again and again, beside subscriptions and named snapshots. */
+    WORKSPACE,
     /** Sends all changes through one source. */
     SINGLE_SOURCE,
     /** Times each query without the cache: under load, idle, and in DuckDB. */
@@ -60,6 +62,7 @@ public enum Scenario {
     public int getDefaultClientCount() {
         return switch (this) {
             case OPEN_CURSORS -> 600;
+ case WORKSPACE -> 40;
             case DASHBOARD_OVERLOAD -> 240;
             default -> 60;
         };
@@ -68,7 +71,7 @@ public enum Scenario {
     /** Returns whether the scenario's own queries read the tables of the default workload. */
     public boolean needsDefaultWorkload() {
         return switch (this) {
-            case LONG_SCAN, OVERLAPPING_SCANS, OPEN_CURSORS, UNCACHED_SCAN, SCAN_COMPARISON -> true;
+            case LONG_SCAN, OVERLAPPING_SCANS, OPEN_CURSORS, UNCACHED_SCAN, SCAN_COMPARISON, WORKSPACE -> true;
             default -> false;
         };
     }
