@@ -208,6 +208,7 @@ final class Node {
         TableFileStore tableFiles =
                 addService(new TableFileStore(config.node().id(), objectStore, storage.getBufferPool()));
         PeerCalls peerCalls = new PeerCalls(transport);
+        TableFileCollector fileCollector = addService(new TableFileCollector(tableFiles, catalogs, peerCalls).startCollecting());
         QueryHistory history = addService(QueryHistory.open(directory.resolve("query-history")));
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs,
@@ -220,7 +221,7 @@ final class Node {
                 tableFiles,
                 history,
                 snapshots.getOpenSnapshots(),
-                new ErasureService(catalogs, objectStore, storage, host, peerCalls),
+                new ErasureService(catalogs, objectStore, storage, host, fileCollector, peerCalls),
                 Clock.SYSTEM,
                 security != null)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
@@ -234,7 +235,6 @@ final class Node {
 
         BackupService backups =
                 addService(new BackupService(catalogs, objectStore, storage, peerCalls, host, tableFiles));
-        addService(new TableFileCollector(tableFiles, catalogs, peerCalls).startCollecting());
         Administration administration =
                 new Administration(catalogs, recovery, replacement, backups, host::discardUnreadableRows);
         startListeners(
