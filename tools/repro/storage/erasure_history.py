@@ -71,7 +71,7 @@ def check_round(cluster: FaultCluster, source: SecretSource, generator: random.R
     source.commit_changes([*(create_insert("secret", **row) for row in rows), create_insert("other", id=len(source.queue))])
     wait_until(lambda: any("object" in name for name in find_files(cluster, values[1:])), "an object has the values")
     cluster.execute_sql(2, "INSERT INTO saved TABLE secret")
-    cluster.execute_sql(3, f"DELETE FROM saved WHERE note LIKE '%{FRAGMENT}'")
+    cluster.execute_sql(3, "DELETE FROM saved WHERE note NOT LIKE '%plain'")
     if fault == "snapshot":
         cluster.execute_sql(2, "CREATE SNAPSHOT kept")
     with cluster.open_connection(2) as reader, ThreadPoolExecutor(1) as executor:

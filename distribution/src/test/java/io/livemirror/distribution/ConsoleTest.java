@@ -132,7 +132,7 @@ class ConsoleTest {
         waitUntil(() -> assertThat(browser.listTexts("[data-page=queries] td")).contains(query));
         assertNoInjectedElement();
         browser.findElement("[data-page=queries] button").click();
-assertThat(browser.answerDialog(true)).contains("livemirror", query);
+        assertThat(browser.answerDialog(true)).contains("livemirror", query);
         waitUntil(() -> assertThat(execution).isDone());
         assertThatThrownBy(execution::get).hasMessageContaining("user request");
     }
@@ -146,7 +146,9 @@ assertThat(browser.answerDialog(true)).contains("livemirror", query);
         cluster.getProcesses().stopNode(3);
         try {
             browser.findElement("nav a[href='#tables']").click();
-            waitUntil(() -> assertThat(browser.getText("#summary")).contains("This node does not answer").doesNotContain("figures below"));
+            waitUntil(() -> assertThat(browser.getText("#summary"))
+                    .contains("This node does not answer")
+                    .doesNotContain("figures below"));
             browser.findElement("nav a[href='#nodes']").click();
             waitUntil(() -> assertThat(browser.getText("#summary"))
                     .contains("This node does not answer", "figures below are old"));
@@ -267,13 +269,16 @@ assertThat(browser.answerDialog(true)).contains("livemirror", query);
                   const names = [...document.querySelectorAll('#sources-table td:first-child')].map((cell) => cell.textContent);
                   document.title = [names, document.getElementById('lag-value').textContent, text].join('|');
                 })""");
-        waitUntil(() -> assertThat(browser.evaluateScript("document.title")).startsWith("d,c,a,b|25 s|d is 25 s behind"));
-        waitUntil(() -> assertThat(browser.findElement("#lag-plot").getDomAttribute("aria-label")).contains(" days,"));
+        waitUntil(
+                () -> assertThat(browser.evaluateScript("document.title")).startsWith("d,c,a,b|25 s|d is 25 s behind"));
+        waitUntil(() -> assertThat(browser.findElement("#lag-plot").getDomAttribute("aria-label"))
+                .contains(" days,"));
     }
 
     @Test
     void rowThatReturnsHasAWorkingButtonAndCurrentText() throws Exception {
-        FutureTask<Object> first = new FutureTask<>(() -> cluster.queryRows("SELECT pg_sleep(3598)" + "\n, 1".repeat(200)));
+        FutureTask<Object> first =
+                new FutureTask<>(() -> cluster.queryRows("SELECT pg_sleep(3598)" + "\n, 1".repeat(200)));
         FutureTask<Object> second = new FutureTask<>(() -> cluster.queryRows("SELECT pg_sleep(3597)"));
         String buttons = "[data-page=queries] button";
         try {
@@ -282,7 +287,10 @@ assertThat(browser.answerDialog(true)).contains("livemirror", query);
             waitUntil(() -> assertThat(browser.listTexts(buttons)).hasSize(1));
             Thread.ofVirtual().start(second);
             waitUntil(() -> assertThat(browser.listTexts(buttons)).hasSize(2));
-            assertThat(browser.findElement("[data-page=queries] tbody tr").getSize().getHeight()).isLessThan(200);
+            assertThat(browser.findElement("[data-page=queries] tbody tr")
+                            .getSize()
+                            .getHeight())
+                    .isLessThan(200);
 
             // The responses omit the first query, as they do while its node is paused.
             browser.findElement("[data-page=queries] tbody td").click();
@@ -295,14 +303,17 @@ assertThat(browser.answerDialog(true)).contains("livemirror", query);
             waitUntil(() -> assertThat(browser.listTexts(buttons)).containsExactly("Ended", "Cancel"));
             String elapsedCell = "[data-page=queries] td.number";
             String elapsedText = browser.getText(elapsedCell);
-            browser.evaluateScript("getSelection().selectAllChildren(document.querySelector('%s')), window.isResumed = true".formatted(elapsedCell));
+            browser.evaluateScript(
+                    "getSelection().selectAllChildren(document.querySelector('%s')), window.isResumed = true"
+                            .formatted(elapsedCell));
             waitUntil(() -> assertThat(browser.getText(elapsedCell)).isNotEqualTo(elapsedText));
             browser.findElement(buttons).click();
             assertThat(browser.answerDialog(true)).contains("3598");
             assertThatThrownBy(first::get).hasMessageContaining("user request");
             assertThat(second).isNotDone();
         } finally {
-            cluster.execute("SELECT pg_cancel_backend(process_id) FROM system.queries WHERE query LIKE 'SELECT pg_sleep%'");
+            cluster.execute(
+                    "SELECT pg_cancel_backend(process_id) FROM system.queries WHERE query LIKE 'SELECT pg_sleep%'");
         }
         assertThatThrownBy(second::get).hasMessageContaining("user request");
     }
@@ -456,7 +467,8 @@ assertThat(browser.answerDialog(true)).contains("livemirror", query);
                     .formatted(URLEncoder.encode(password, StandardCharsets.UTF_8), basePort + 2));
             waitUntil(() -> assertThat(browser.getText("#welcome"))
                     .contains("--port " + basePort, ":" + (basePort + 1) + " --ca-certificate"));
-            waitUntil(() -> assertThat(browser.findElement("#rate-plot").getDomAttribute("aria-label")).startsWith("Plot of"));
+            waitUntil(() -> assertThat(browser.findElement("#rate-plot").getDomAttribute("aria-label"))
+                    .startsWith("Plot of"));
             browser.findElement("nav a[href='#sql']").click();
             runInEditor("CREATE SOURCE silent");
             browser.findElement("nav a[href='#sources']").click();
@@ -467,9 +479,11 @@ assertThat(browser.answerDialog(true)).contains("livemirror", query);
             browser.findElement("nav a[href='#sql']").click();
             runInEditor("CREATE TABLE t (id int PRIMARY KEY); COMMIT; ALTER SOURCE silent FINISH");
             browser.findElement("nav a[href='#tables']").click();
-            waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] td:nth-child(3)")).containsExactly("ready"));
+            waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] td:nth-child(3)"))
+                    .containsExactly("ready"));
             browser.findElement("nav a[href='#sources']").click();
-            waitUntil(() -> assertThat(browser.findElement("#welcome").isDisplayed()).isFalse());
+            waitUntil(() ->
+                    assertThat(browser.findElement("#welcome").isDisplayed()).isFalse());
         } finally {
             secure.kill();
         }

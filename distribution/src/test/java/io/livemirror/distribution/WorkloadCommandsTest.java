@@ -50,7 +50,11 @@ class WorkloadCommandsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"uncached-scan, uncached_scan_max_ms", "scan-comparison, duckdb_speedup_minimum", "workspace, create_table_as_row_count"})
+    @CsvSource({
+        "uncached-scan, uncached_scan_max_ms",
+        "scan-comparison, duckdb_speedup_minimum",
+        "workspace, create_table_as_row_count"
+    })
     void scanScenarioReportsItsFigure(String scenario, String figureName) throws IOException {
         JsonNode report =
                 readReport(runWithCluster("bench --warm-up 1s --duration 5s --scenario " + scenario + SMALL_LOAD));

@@ -1,7 +1,5 @@
 package io.livemirror.pgwire;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.catalog.TableFile;
@@ -13,6 +11,7 @@ import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files of writable tables: failures of the object store, merges, garbage collection, quotas and conflicts. */
 @Timeout(120)
@@ -119,14 +119,17 @@ class TableFileTest {
     @ValueSource(strings = {"SET ROLE ana; VACUUM FULL livemirror.secret", "DROP TABLE secret; VACUUM FULL"})
     void vacuumErasesDeletedRows(String script) throws IOException {
         // A symbol table keeps a frequent fragment of a text.
-        client.queryRows("CREATE TABLE secret AS SELECT n, CASE WHEN n % 4 = 0 THEN 'QZXJK' ELSE 'plain' END || ' note ' || n AS note FROM generate_series(1, 100000) n");
+        client.queryRows(
+                "CREATE TABLE secret AS SELECT n, CASE WHEN n % 4 = 0 THEN 'QZXJK' ELSE 'plain' END || ' note ' || n AS note FROM generate_series(1, 100000) n");
         client.queryRows("CREATE ROLE ana; GRANT USAGE ON SCHEMA livemirror TO ana");
         other.queryRows("CREATE TEMP TABLE unrelated AS SELECT generate_series(1, 100000)");
         other.queryRows("DECLARE c CURSOR WITH HOLD FOR TABLE secret");
         client.queryRows("DELETE FROM secret WHERE n % 4 = 0");
-        assertThat(client.queryError("SET ROLE ana; VACUUM FULL livemirror.secret")).startsWith("42501");
+        assertThat(client.queryError("SET ROLE ana; VACUUM FULL livemirror.secret"))
+                .startsWith("42501");
         client.queryRows("GRANT MAINTAIN ON secret TO ana");
-        assertThat(client.queryError("SET statement_timeout = '3s'; VACUUM FULL secret")).startsWith("57014");
+        assertThat(client.queryError("SET statement_timeout = '3s'; VACUUM FULL secret"))
+                .startsWith("57014");
         assertThat(readFiles().contains("QZXJK")).isTrue();
 
         other.queryRows("CLOSE c");
@@ -141,7 +144,8 @@ class TableFileTest {
         client.queryRows("BEGIN; TRUNCATE t; INSERT INTO t SELECT generate_series(1, 100000)");
         other.queryRows("INSERT INTO t VALUES (1)");
         assertThat(client.queryError("COMMIT")).startsWith("40001");
-        assertThat(client.queryError("SET statement_timeout = '3s'; VACUUM FULL t")).startsWith("57014");
+        assertThat(client.queryError("SET statement_timeout = '3s'; VACUUM FULL t"))
+                .startsWith("57014");
         assertThat(collectGarbage()).hasSize(1);
         client.queryRows("VACUUM FULL t");
     }

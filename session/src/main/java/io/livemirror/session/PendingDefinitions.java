@@ -129,18 +129,21 @@ record PendingDefinitions(
             changes.forEach(change -> change.commitCheck().run());
         }
         try {
- service.sourceStatements.commitChanges(
-                service.environment.catalogService(),
-                editor -> {
-                    Catalog before = editor.getCatalog();
-                    editor.updateWorkspaces(workspaces -> workspaces.withTemporaryTables(tables.getTemporaryTables()));
-                    repeatChanges(editor, !isUninterrupted);
-                    fileEdit.accept(editor);
-                    temporaryTables.clear();
-                    temporaryTables.putAll(editor.getCatalog().getWorkspaces().getTemporaryTables());
-                    editor.updateWorkspaces(workspaces -> workspaces.withTemporaryTables(Map.of()));
-                    ReferenceSources.requireUnchangedViews(before, editor.getCatalog());
-                }, warnings);
+            service.sourceStatements.commitChanges(
+                    service.environment.catalogService(),
+                    editor -> {
+                        Catalog before = editor.getCatalog();
+                        editor.updateWorkspaces(
+                                workspaces -> workspaces.withTemporaryTables(tables.getTemporaryTables()));
+                        repeatChanges(editor, !isUninterrupted);
+                        fileEdit.accept(editor);
+                        temporaryTables.clear();
+                        temporaryTables.putAll(
+                                editor.getCatalog().getWorkspaces().getTemporaryTables());
+                        editor.updateWorkspaces(workspaces -> workspaces.withTemporaryTables(Map.of()));
+                        ReferenceSources.requireUnchangedViews(before, editor.getCatalog());
+                    },
+                    warnings);
         } catch (RuntimeException | Error failure) {
             tables.recordFailedCommit();
             throw failure;

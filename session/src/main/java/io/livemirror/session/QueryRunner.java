@@ -186,8 +186,14 @@ final class QueryRunner {
         }
         String sql = "SELECT snapshot_timestamp()";
         return runWithRestarts(() -> {
-            try (RowSource rows = openRows(submitQuery(
-                    planQuery(sql, SqlParser.parseSelect(sql), List.of()), List.of(), options, false, () -> pin), false)) {
+            try (RowSource rows = openRows(
+                    submitQuery(
+                            planQuery(sql, SqlParser.parseSelect(sql), List.of()),
+                            List.of(),
+                            options,
+                            false,
+                            () -> pin),
+                    false)) {
                 return rows.getSnapshotMicros().orElseThrow();
             }
         });
@@ -234,7 +240,10 @@ final class QueryRunner {
     private RowSource explainPlan(PreparedStatement statement, List<Literal> parameters, boolean analyze) {
         Plan plan = analyze ? planExecution(statement) : planStatement(statement);
         boolean scansHiddenRows = scansHiddenRows(plan);
-        PlanStatistics statistics = !scansHiddenRows && listTables(plan).stream().allMatch(this::canReadWholeTable) ? plan.query.estimates() : _ -> Map.of();
+        PlanStatistics statistics =
+                !scansHiddenRows && listTables(plan).stream().allMatch(this::canReadWholeTable)
+                        ? plan.query.estimates()
+                        : _ -> Map.of();
         OptionalLong snapshotMicros = OptionalLong.empty();
         if (analyze) {
             QueryResult result = submitQuery(plan, parameters, createSnapshotOptions(statement, plan), true);

@@ -92,7 +92,9 @@ final class SessionTables implements AutoCloseable {
     TableFileWriter createWriter(WritableTable table, LongConsumer quotaCheck) {
         return new TableFileWriter(
                 environment.tableFiles(),
-                lease, table.getSchema(), table.formatFileTag(),
+                lease,
+                table.getSchema(),
+                table.formatFileTag(),
                 environment.gateway().getMemoryPool(),
                 quotaCheck);
     }

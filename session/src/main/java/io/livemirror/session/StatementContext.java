@@ -58,7 +58,7 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
     StatementContext(SessionState state, Catalog catalog, List<Literal> parameters, @Nullable RoleDefinition owner) {
         this.state = state;
         this.catalog = catalog;
- this.roleCatalog = state.getRoleCatalog();
+        this.roleCatalog = state.getRoleCatalog();
         this.parameters = parameters;
         this.authorization = owner == null ? state.getAuthorization() : new Authorization(owner, owner);
         this.canChangeSettings = owner == null;
@@ -218,8 +218,9 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
     }
 
     private boolean isSubjectToPolicies(RelationMetadata relation) {
- int tableId = MetadataCache.getObjectId(relation.oid());
-        return roleCatalog.getAccess().getRowSecurity(tableId).isEnabled() && new RoleRights(roleCatalog, role).isSubjectToPolicies(tableId);
+        int tableId = MetadataCache.getObjectId(relation.oid());
+        return roleCatalog.getAccess().getRowSecurity(tableId).isEnabled()
+                && new RoleRights(roleCatalog, role).isSubjectToPolicies(tableId);
     }
 
     private RoleRights getRights(String roleName) {
@@ -235,8 +236,8 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
     @Override
     public long estimateRowCount(RelationMetadata relation) {
         if (isSubjectToPolicies(relation)) {
- return -1;
-}
+            return -1;
+        }
         WritableTable table = findWritableTable(relation);
         return table != null
                 ? table.countRows()
@@ -249,8 +250,8 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
     @Override
     public long estimateByteCount(RelationMetadata relation) {
         if (isSubjectToPolicies(relation)) {
- return 0;
-}
+            return 0;
+        }
         WritableTable table = findWritableTable(relation);
         return table != null
                 ? TableFile.sumBytes(table.files())

@@ -44,7 +44,12 @@ final class StatementTrace {
                                 : SqlParser.redactStrings(parsed.text()));
     }
 
-    void addPhase(long phaseStartMicros, long phaseNanos, @Nullable Long phaseSnapshotMicros, QueryUsage phaseUsage, boolean scansHiddenRows) {
+    void addPhase(
+            long phaseStartMicros,
+            long phaseNanos,
+            @Nullable Long phaseSnapshotMicros,
+            QueryUsage phaseUsage,
+            boolean scansHiddenRows) {
         hasScannedHiddenRows |= scansHiddenRows;
         startMicros = startMicros == 0 ? phaseStartMicros : startMicros;
         durationNanos += phaseNanos;
@@ -79,6 +84,8 @@ final class StatementTrace {
                         startMicros == 0 ? state.service.environment.clock().getWallMicros() : startMicros,
                         durationNanos,
                         snapshotMicros,
-                        usage, hasScannedHiddenRows, sqlState));
+                        usage,
+                        hasScannedHiddenRows,
+                        sqlState));
     }
 }

@@ -1,13 +1,11 @@
 package io.livemirror.session;
 
-import io.livemirror.catalog.WritableTable;
-import io.livemirror.catalog.RoleRights;
-import java.util.List;
-import java.util.HashSet;
-import io.livemirror.catalog.Grant;
-import io.livemirror.cluster.erasure.ErasureScope;
 import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.Grant;
+import io.livemirror.catalog.RoleRights;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.cluster.erasure.Erasure;
+import io.livemirror.cluster.erasure.ErasureScope;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.Privileges;
@@ -16,11 +14,12 @@ import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.relation.Relation;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 
 /** Runs VACUUM FULL, and tells the client what it waits for. */
 record VacuumCommand(SessionState state, QueryRunner queries) {
@@ -49,7 +48,8 @@ record VacuumCommand(SessionState state, QueryRunner queries) {
         } catch (IOException e) {
             throw new LivemirrorException(SqlState.IO_ERROR, "cannot ask the nodes to erase rows: " + e, e);
         }
-        state.reportSnapshot(scope.coversSources() ? OptionalLong.of(scope.timestampMicros()) : OptionalLong.empty(), true);
+        state.reportSnapshot(
+                scope.coversSources() ? OptionalLong.of(scope.timestampMicros()) : OptionalLong.empty(), true);
         return "VACUUM";
     }
 
@@ -81,7 +81,8 @@ record VacuumCommand(SessionState state, QueryRunner queries) {
             WritableTable writable = catalog.getWorkspaces().tables().get(tableId);
             if (writable == null) {
                 tableIds.add(tableId);
-            } else if (new RoleRights(catalog, state.getCurrentRole()).hasPrivilege(tableId, Grant.Privilege.MAINTAIN)) {
+            } else if (new RoleRights(catalog, state.getCurrentRole())
+                    .hasPrivilege(tableId, Grant.Privilege.MAINTAIN)) {
                 fileTags.add(writable.formatFileTag());
             } else {
                 throw Privileges.createDenial("table " + name.name());
@@ -95,7 +96,8 @@ record VacuumCommand(SessionState state, QueryRunner queries) {
         if (relation == null) {
             throw new LivemirrorException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
         }
-        if (!(relation instanceof Relation.MirroredTable table) || table.schema().id() >= WritableTable.FIRST_TEMPORARY_ID) {
+        if (!(relation instanceof Relation.MirroredTable table)
+                || table.schema().id() >= WritableTable.FIRST_TEMPORARY_ID) {
             throw LivemirrorException.createUnsupported(
                     "VACUUM FULL of \"%s\", which is not a persistent table,".formatted(name));
         }

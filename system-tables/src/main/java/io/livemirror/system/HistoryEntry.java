@@ -98,7 +98,9 @@ public record HistoryEntry(
                             content.getLong(),
                             content.getLong(),
                             content.getLong(),
-                            new QueryUsage(content.getLong(), content.getLong(), content.getLong()), content.get() != 0, getText(content))));
+                            new QueryUsage(content.getLong(), content.getLong(), content.getLong()),
+                            content.get() != 0,
+                            getText(content))));
             source.position(source.position() + FRAME_HEADER_BYTES + length);
         }
         return entries;

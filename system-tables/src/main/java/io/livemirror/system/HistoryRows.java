@@ -56,7 +56,11 @@ final class HistoryRows extends AbstractList<Batch> {
                 .setValue("queued_ms", entry.usage().queuedNanos() / 1e6)
                 .setValue("duration_ms", entry.durationNanos() / 1e6)
                 .setValue("cpu_ms", entry.usage().cpuNanos() / 1e6)
-                .setValue("scanned_row_count", entry.hasScannedHiddenRows() && !role.administrator() ? null : entry.usage().scannedRowCount())
+                .setValue(
+                        "scanned_row_count",
+                        entry.hasScannedHiddenRows() && !role.administrator()
+                                ? null
+                                : entry.usage().scannedRowCount())
                 .setValue("sqlstate", entry.sqlState())
                 .setValue("kind", entry.kind().name().toLowerCase(Locale.ROOT))
                 .setValue(

@@ -1,8 +1,8 @@
 package io.livemirror.system;
 
-import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.SecondaryIndex;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.core.schema.TableSchema;
@@ -31,12 +31,12 @@ public record IndexStatuses(StatusExchange exchange) {
     }
 
     List<VirtualRow> listRows(Catalog catalog, RoleDefinition role) {
-RoleRights rights = new RoleRights(catalog, role);
+        RoleRights rights = new RoleRights(catalog, role);
         List<VirtualRow> rows = new ArrayList<>();
         if (catalog.indexes().isEmpty()) {
             return rows;
         }
-        
+
         exchange.collectReports(StatusMessage.Topic.INDEXES).forEach((nodeId, report) -> {
             for (StatusMessage.IndexReport part : Objects.requireNonNull(report.indexes())) {
                 TableSchema table = catalog.findTableSchema(part.index().tableId());

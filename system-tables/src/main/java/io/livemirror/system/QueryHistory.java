@@ -89,7 +89,8 @@ public final class QueryHistory implements AutoCloseable {
                 Clock.SYSTEM.getWallMicros(),
                 0,
                 HistoryEntry.NO_SNAPSHOT,
-                QueryUsage.NONE, false,
+                QueryUsage.NONE,
+                false,
                 sqlState.getCode()));
     }
 

@@ -1,10 +1,10 @@
 package io.livemirror.system;
 
-import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.HiddenColumns;
 import io.livemirror.catalog.OmittedTables;
 import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.catalog.TableBinding;
 import io.livemirror.catalog.TableDefinition;
@@ -30,7 +30,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of {@code system.sources} and {@code system.tables}. */
 final class SourceRows {
-    private static final String[] TABLE_COUNTER_NAMES = {"live_row_count", "dead_row_count", "file_count", "file_bytes", "rewrite_count", "row_group_count", "index_bytes", "flushed_bytes", "rewritten_bytes", "rewrite_backlog_row_count"};
+    private static final String[] TABLE_COUNTER_NAMES = {
+        "live_row_count",
+        "dead_row_count",
+        "file_count",
+        "file_bytes",
+        "rewrite_count",
+        "row_group_count",
+        "index_bytes",
+        "flushed_bytes",
+        "rewritten_bytes",
+        "rewrite_backlog_row_count"
+    };
 
     private final Catalog catalog;
     private final SortedMap<Integer, Report> reports;
@@ -103,7 +114,8 @@ final class SourceRows {
     }
 
     /** A source of which no serving replica answers has no rows. */
-    List<VirtualRow> listTables(RoleDefinition role) { RoleRights rights = new RoleRights(catalog, role);
+    List<VirtualRow> listTables(RoleDefinition role) {
+        RoleRights rights = new RoleRights(catalog, role);
         List<VirtualRow> rows = new ArrayList<>();
         for (SourceDefinition source : catalog.sources().values()) {
             Replica replica = replicas.get(source.id());

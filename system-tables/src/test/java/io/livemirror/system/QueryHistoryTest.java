@@ -72,7 +72,8 @@ class QueryHistoryTest {
                 1,
                 1,
                 HistoryEntry.NO_SNAPSHOT,
-                QueryUsage.NONE, false,
+                QueryUsage.NONE,
+                false,
                 HistoryEntry.SUCCESS_STATE);
     }
 }

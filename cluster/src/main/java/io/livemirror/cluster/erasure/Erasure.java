@@ -33,8 +33,7 @@ public final class Erasure {
     }
 
     /** {@code cleanNames} has the highest {@link PurgeProgress#firstCleanName} of each source. */
-    record Request(
-            long id, Phase phase, ErasureScope scope, Map<Integer, String> cleanNames) {}
+    record Request(long id, Phase phase, ErasureScope scope, Map<Integer, String> cleanNames) {}
 
     /**
      * One node's progress.
@@ -59,10 +58,7 @@ public final class Erasure {
     private Phase phase = Phase.OBJECTS;
     private List<String> snapshotNames = List.of();
 
-    Erasure(
-            CatalogService catalogs,
-            PeerCalls.Endpoint<Request, Response> endpoint,
-            ErasureScope scope) {
+    Erasure(CatalogService catalogs, PeerCalls.Endpoint<Request, Response> endpoint, ErasureScope scope) {
         this.catalogs = catalogs;
         this.endpoint = endpoint;
         this.scope = scope;

@@ -2,6 +2,7 @@ package io.livemirror.cluster.erasure;
 
 import io.livemirror.catalog.TableFile;
 import java.util.Set;
+
 /**
  * What one VACUUM FULL erases.
  *

@@ -1,14 +1,13 @@
 package io.livemirror.cluster.erasure;
 
-import io.livemirror.cluster.workspace.TableFileCollector;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.source.host.SourceHost;
+import io.livemirror.cluster.workspace.TableFileCollector;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.StorageEngine;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,12 +43,19 @@ public final class ErasureService {
     private final PeerCalls.Endpoint<Erasure.Request, Erasure.Response> endpoint;
 
     public ErasureService(
-            CatalogService catalogs, ObjectStore objectStore, StorageEngine storage, SourceHost host, TableFileCollector tableFiles, PeerCalls calls) {
+            CatalogService catalogs,
+            ObjectStore objectStore,
+            StorageEngine storage,
+            SourceHost host,
+            TableFileCollector tableFiles,
+            PeerCalls calls) {
         this.catalogs = catalogs;
         endpoint = calls.addEndpoint(Erasure.Request.class, Erasure.Response.class, request -> {
             workers.values().removeIf(worker -> System.nanoTime() - worker.requestNanos > IDLE_TIMEOUT_NANOS);
             Worker worker = workers.computeIfAbsent(
-                    request.id(), _ -> new Worker(new NodeErasure(catalogs, objectStore, storage, host, tableFiles, request.scope())));
+                    request.id(),
+                    _ -> new Worker(
+                            new NodeErasure(catalogs, objectStore, storage, host, tableFiles, request.scope())));
             worker.requestNanos = System.nanoTime();
             if (worker.isRunning.compareAndSet(false, true)) {
                 Thread.startVirtualThread(() -> worker.handleRequest(request));

@@ -1,13 +1,13 @@
 package io.livemirror.cluster.erasure;
 
-import io.livemirror.cluster.workspace.TableFileErasure;
-import io.livemirror.cluster.workspace.TableFileCollector;
-import io.livemirror.catalog.TableFile;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableFile;
 import io.livemirror.cluster.source.host.MemberReport;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.host.SourceNode;
+import io.livemirror.cluster.workspace.TableFileCollector;
+import io.livemirror.cluster.workspace.TableFileErasure;
 import io.livemirror.log.wal.WriteAheadLog;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.ObjectInventory;
@@ -45,7 +45,13 @@ final class NodeErasure {
     private boolean areLogsTruncated;
     private boolean isCacheErased;
 
-    NodeErasure(CatalogService catalogs, ObjectStore objectStore, StorageEngine storage, SourceHost host, TableFileCollector tableFiles, ErasureScope scope) {
+    NodeErasure(
+            CatalogService catalogs,
+            ObjectStore objectStore,
+            StorageEngine storage,
+            SourceHost host,
+            TableFileCollector tableFiles,
+            ErasureScope scope) {
         this.catalogs = catalogs;
         this.objectStore = objectStore;
         this.storage = storage;
@@ -58,7 +64,9 @@ final class NodeErasure {
     Erasure.Response advanceErasure(Erasure.Request request) throws IOException {
         if (request.phase() == Erasure.Phase.OBJECTS) {
             String obstacle = replacedTableFiles.advanceErasure();
-            return obstacle == null && scope.coversSources() ? purgeStores(request) : Erasure.Response.ofObstacle(obstacle);
+            return obstacle == null && scope.coversSources()
+                    ? purgeStores(request)
+                    : Erasure.Response.ofObstacle(obstacle);
         }
         Optional<String> obstacle = Optional.ofNullable(abandonedTableFiles.advanceErasure());
         if (obstacle.isEmpty() && scope.coversSources()) {

@@ -1,6 +1,5 @@
 package io.livemirror.cluster.workspace;
 
-import java.util.function.Predicate;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.TableFile;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;

@@ -1,12 +1,13 @@
 package io.livemirror.cluster.workspace;
 
-import java.util.concurrent.TimeUnit;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import java.io.IOException;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import io.livemirror.catalog.CatalogService;
-import io.livemirror.catalog.Catalog;
+
 /**
  * Waits until this node's files that the catalog did not list at the first round are deleted or committed. A listed file has no trace of a deleted
  * row, because the statement that deletes a row rewrites its file. Files that no late commit can list are deleted here, and the others by the
@@ -24,7 +25,8 @@ public final class TableFileErasure {
     private Set<String> unreferencedKeys = Set.of();
     private long roundEndNanos;
 
-    TableFileErasure(TableFileCollector collector, TableFileStore store, CatalogService catalogs, Predicate<String> fileTags) {
+    TableFileErasure(
+            TableFileCollector collector, TableFileStore store, CatalogService catalogs, Predicate<String> fileTags) {
         this.collector = collector;
         this.store = store;
         this.catalogs = catalogs;
@@ -33,7 +35,8 @@ public final class TableFileErasure {
 
     /** Blocks, and returns what keeps a file, or null at the end. */
     public @Nullable String advanceErasure() throws IOException {
-        if (remainingKeys == null || (!remainingKeys.isEmpty() && System.nanoTime() - roundEndNanos >= ROUND_INTERVAL_NANOS)) {
+        if (remainingKeys == null
+                || (!remainingKeys.isEmpty() && System.nanoTime() - roundEndNanos >= ROUND_INTERVAL_NANOS)) {
             remainingKeys = runRound(remainingKeys);
             roundEndNanos = System.nanoTime();
         }
@@ -48,7 +51,8 @@ public final class TableFileErasure {
     private Set<String> runRound(@Nullable Set<String> previousKeys) throws IOException {
         Catalog catalog = catalogs.refresh();
         Set<String> keys = collector.listUnlistedKeys(catalog);
-        keys.removeIf(key -> previousKeys == null ? !fileTags.test(TableFileStore.parseFileTag(key)) : !previousKeys.contains(key));
+        keys.removeIf(key ->
+                previousKeys == null ? !fileTags.test(TableFileStore.parseFileTag(key)) : !previousKeys.contains(key));
         Set<String> previouslyUnreferencedKeys = unreferencedKeys;
         unreferencedKeys = collector.findUnreferencedKeys(catalog, keys);
         for (String key : unreferencedKeys) {

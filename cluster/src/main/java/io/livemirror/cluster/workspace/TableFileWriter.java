@@ -22,7 +22,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -75,7 +74,12 @@ public final class TableFileWriter implements AutoCloseable {
 
     /** {@code quotaCheck} receives the total size of the files so far. */
     public TableFileWriter(
-            TableFileStore store, FileLease lease, TableSchema table, String fileTag, MemoryPool pool, LongConsumer quotaCheck) {
+            TableFileStore store,
+            FileLease lease,
+            TableSchema table,
+            String fileTag,
+            MemoryPool pool,
+            LongConsumer quotaCheck) {
         this.store = store;
         this.lease = lease;
         this.table = table;
@@ -266,9 +270,13 @@ public final class TableFileWriter implements AutoCloseable {
     private TableFile writeFile(List<ColumnSchema> columns, int rowCount, IntFunction<List<ColumnSlice>> slices) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
-            // Training a compressor would cost far more than encoding a few rows. An input's symbols have fragments of its deleted rows.
+            // Training a compressor would cost far more than encoding a few rows. An input's symbols have fragments of
+            // its deleted rows.
             DataFileWriter writer = new DataFileWriter(
-                    output, rowCount, rowCount < EncodedColumn.BLOCK_ROW_COUNT ? null : DataFileWriter.NEW_SYMBOLS, true);
+                    output,
+                    rowCount,
+                    rowCount < EncodedColumn.BLOCK_ROW_COUNT ? null : DataFileWriter.NEW_SYMBOLS,
+                    true);
             for (int index = 0; index < columns.size(); index++) {
                 checkOpen();
                 writer.writeColumn(columns.get(index).id(), columns.get(index).type(), slices.apply(index));

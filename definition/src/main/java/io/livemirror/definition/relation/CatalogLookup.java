@@ -1,6 +1,5 @@
 package io.livemirror.definition.relation;
 
-import io.livemirror.sql.binder.CurrentNames;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.ViewDefinition;
@@ -12,6 +11,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.ast.Statement;
+import io.livemirror.sql.binder.CurrentNames;
 import io.livemirror.sql.binder.ViewExpansion;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.pgcatalog.PgCatalog;
@@ -175,7 +175,8 @@ public final class CatalogLookup implements RelationLookup {
     /** Returns the text of {@code view} with the current names of what it reads. */
     static String formatCurrentText(Catalog catalog, ViewDefinition view) {
         Relation.View relation = ViewBindings.createRelation(catalog, view);
-        return CurrentNames.formatQuery(relation, new CatalogLookup(catalog, (_, _) -> relation, _ -> NO_STATISTICS, view, null));
+        return CurrentNames.formatQuery(
+                relation, new CatalogLookup(catalog, (_, _) -> relation, _ -> NO_STATISTICS, view, null));
     }
 
     /** Plans a query for all columns of {@code view}, which need not be in {@code catalog}. */

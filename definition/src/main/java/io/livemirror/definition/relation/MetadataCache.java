@@ -1,7 +1,5 @@
 package io.livemirror.definition.relation;
 
-import java.util.regex.Pattern;
-import java.util.Objects;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.HiddenColumns;
 import io.livemirror.catalog.RoleDefinition;
@@ -23,14 +21,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a catalog for pg_catalog, and keeps the latest description. Thread-safe. */
 public final class MetadataCache {
-    private static final Pattern POLICY_QUERY_PATTERN = Pattern.compile("(?s)^SELECT FROM (?:\"[^\"]*\"|[^\" ])+ WHERE \\((.*)\\)$");
+    private static final Pattern POLICY_QUERY_PATTERN =
+            Pattern.compile("(?s)^SELECT FROM (?:\"[^\"]*\"|[^\" ])+ WHERE \\((.*)\\)$");
 
     private record Entry(Catalog catalog, DatabaseMetadata metadata) {}
 
@@ -148,7 +149,8 @@ public final class MetadataCache {
 
     private static String formatCondition(Catalog catalog, RowSecurity.Policy policy) {
         try {
-            String query = CatalogLookup.formatCurrentText(catalog, Objects.requireNonNull(catalog.views().get(policy.viewId())));
+            String query = CatalogLookup.formatCurrentText(
+                    catalog, Objects.requireNonNull(catalog.views().get(policy.viewId())));
             return POLICY_QUERY_PATTERN.matcher(query).replaceFirst("$1");
         } catch (LivemirrorException e) {
             rethrowStatementFailure(e);

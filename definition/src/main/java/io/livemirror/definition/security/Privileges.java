@@ -103,7 +103,9 @@ public final class Privileges {
     public static boolean scansHiddenRows(RoleDefinition reader, Catalog catalog, List<RelationRead> reads) {
         for (RelationRead read : reads) {
             if (read.relation() instanceof Relation.MirroredTable table
-                    && (read.isThroughView() ? !canReadWholeTable(reader, catalog, table.schema()) : table.policies() != null)) {
+                    && (read.isThroughView()
+                            ? !canReadWholeTable(reader, catalog, table.schema())
+                            : table.policies() != null)) {
                 return true;
             }
         }

@@ -1,6 +1,5 @@
 package io.livemirror.distribution.client;
 
-import java.sql.DriverManager;
 import static io.livemirror.distribution.fixture.ChangeLog.formatTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import java.io.StringWriter;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,9 +189,12 @@ class RowPolicyTest {
                     CREATE TABLE h (id int PRIMARY KEY, hub int); CREATE SOURCE s; CREATE USER ana; CREATE INDEX ON h (hub);
                     CREATE TABLE w AS SELECT generate_series(1, 77) AS id; CREATE VIEW v AS SELECT id FROM h WHERE hub = 0;
                     GRANT SELECT ON h, w, v TO ana""");
-            cluster.ingest("s", formatTransaction(1, 1_000_000, "{'op':'insert','table':'h','row':{'id':1,'hub':1}}")).requireSuccess();
-            try (Connection ana = DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/livemirror?user=ana".formatted(cluster.getNode(1).sqlPort()))) {
-                assertThat(Sql.queryRows(ana, "EXPLAIN ANALYZE TABLE h")).anyMatch(line -> line.endsWith("Rows scanned: 1"));
+            cluster.ingest("s", formatTransaction(1, 1_000_000, "{'op':'insert','table':'h','row':{'id':1,'hub':1}}"))
+                    .requireSuccess();
+            try (Connection ana = DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/livemirror?user=ana"
+                    .formatted(cluster.getNode(1).sqlPort()))) {
+                assertThat(Sql.queryRows(ana, "EXPLAIN ANALYZE TABLE h"))
+                        .anyMatch(line -> line.endsWith("Rows scanned: 1"));
                 Sql.execute(ana, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE w");
                 cluster.execute("""
                         ALTER TABLE h ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON h USING (hub % 2 = 0);
@@ -203,14 +206,14 @@ class RowPolicyTest {
                             .containsExactly("  Rows: 0");
                     Sql.execute(ana, "%1$s; DECLARE c CURSOR FOR %1$s; FETCH /* probe */ c; CLOSE c".formatted(query));
                 }
-                String historyQuery = "SELECT count(*), count(scanned_row_count) FROM system.query_history WHERE query ~ 'pr[o]be'";
+                String historyQuery =
+                        "SELECT count(*), count(scanned_row_count) FROM system.query_history WHERE query ~ 'pr[o]be'";
                 assertThat(Sql.queryRows(ana, historyQuery)).containsExactly("12|0");
                 assertThat(cluster.queryRows(historyQuery)).containsExactly("12|12");
                 assertThat(Sql.queryRows(ana, """
                         SELECT coalesce(live_row_count, dead_row_count, file_bytes, row_group_count, -1) FROM system.tables
                         UNION ALL SELECT coalesce(entry_count, index_bytes, -1) FROM system.indexes
-                        UNION ALL SELECT reltuples::bigint + pg_relation_size(oid) FROM pg_class WHERE relname IN ('h', 'w')"""))
-                        .containsExactly("-1", "-1", "-1", "-1");
+                        UNION ALL SELECT reltuples::bigint + pg_relation_size(oid) FROM pg_class WHERE relname IN ('h', 'w')""")).containsExactly("-1", "-1", "-1", "-1");
             }
         }
     }
@@ -223,7 +226,8 @@ class RowPolicyTest {
                 ALTER TABLE ana.n RENAME hub TO "Zone"; ALTER TABLE ana.n ADD hub int; ALTER TABLE ana.n RENAME TO o;
                 ALTER TABLE ana.staff RENAME name TO login; ALTER TABLE ana.staff RENAME TO team""");
         assertThat(servers.cluster.queryRows("SELECT qual FROM pg_policies WHERE policyname = 'renamed'"))
-                .containsExactly("(\"Zone\" IN (SELECT hub FROM ana.team s WHERE s.login <> 'hub') OR o.\"Zone\" = \"id\")");
+                .containsExactly(
+                        "(\"Zone\" IN (SELECT hub FROM ana.team s WHERE s.login <> 'hub') OR o.\"Zone\" = \"id\")");
     }
 
     @Test

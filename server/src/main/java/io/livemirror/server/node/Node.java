@@ -208,7 +208,8 @@ final class Node {
         TableFileStore tableFiles =
                 addService(new TableFileStore(config.node().id(), objectStore, storage.getBufferPool()));
         PeerCalls peerCalls = new PeerCalls(transport);
-        TableFileCollector fileCollector = addService(new TableFileCollector(tableFiles, catalogs, peerCalls).startCollecting());
+        TableFileCollector fileCollector =
+                addService(new TableFileCollector(tableFiles, catalogs, peerCalls).startCollecting());
         QueryHistory history = addService(QueryHistory.open(directory.resolve("query-history")));
         SqlService sql = addService(new SqlService(new SqlEnvironment(
                 catalogs,

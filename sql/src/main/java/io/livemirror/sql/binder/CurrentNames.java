@@ -1,15 +1,16 @@
 package io.livemirror.sql.binder;
 
-import io.livemirror.sql.relation.RelationLookup;
-import io.livemirror.sql.relation.Relation;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.QualifiedName;
 import io.livemirror.sql.parser.NameReplacement;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import io.livemirror.sql.ast.ExpressionNode;
-import io.livemirror.execution.expression.Expression;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationLookup;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Collects the names in the text of one view whose relations or columns have been renamed. */
 public final class CurrentNames {
     private record Origin(QualifiedName writtenRelationName, Relation relation, String writtenName, String name) {}
@@ -47,7 +48,9 @@ public final class CurrentNames {
             addReplacement(
                     name.position(),
                     parts,
-                    hasAlias ? List.of(origin.name) : List.of(origin.relation.schemaName(), origin.relation.name(), origin.name));
+                    hasAlias
+                            ? List.of(origin.name)
+                            : List.of(origin.relation.schemaName(), origin.relation.name(), origin.name));
         }
     }
 

@@ -122,8 +122,9 @@ public final class ViewExpansion {
     }
 
     /** Returns the columns of {@code relation} with their recorded names and positions. No name refers to an unused one. */
-    List<NamedColumn> restoreColumns(QualifiedName name, Relation relation, List<NamedColumn> current, ViewBinding.Reference reference) {
- currentNames.recordRelationName(name, relation);
+    List<NamedColumn> restoreColumns(
+            QualifiedName name, Relation relation, List<NamedColumn> current, ViewBinding.Reference reference) {
+        currentNames.recordRelationName(name, relation);
         List<NamedColumn> columns = new ArrayList<>();
         for (int index = 0; index < reference.columnCount(); index++) {
             columns.add(NamedColumn.of("\0" + context.allocator.allocateId(), Literal.ofNull(DataType.TEXT)));
@@ -148,7 +149,7 @@ public final class ViewExpansion {
                 column = restoreType(column, recorded.type());
             }
             currentNames.addColumn(name, relation, recorded.name(), column);
-columns.set(recorded.index(), column.withName(recorded.name()));
+            columns.set(recorded.index(), column.withName(recorded.name()));
         }
         current.stream().filter(NamedColumn::isHidden).forEach(columns::add);
         return columns;

@@ -1,11 +1,12 @@
 package io.livemirror.sql.parser;
 
 import io.livemirror.execution.function.PostgresNames;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import java.util.stream.Collectors;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /** Replaces the dotted name that starts at {@code position} of an SQL text with {@code parts}, which are as many as its own. */
 public record NameReplacement(int position, List<String> parts) {
     public static String replaceNames(String sql, Collection<NameReplacement> replacements) {
@@ -18,7 +19,9 @@ public record NameReplacement(int position, List<String> parts) {
             List<String> parts = partsByPosition.get(tokens.get(index).position());
             if (parts != null) {
                 result.append(sql, copiedLength, tokens.get(index).start())
-                        .append(parts.stream().map(PostgresNames::quoteIdentifier).collect(Collectors.joining(".")));
+                        .append(parts.stream()
+                                .map(PostgresNames::quoteIdentifier)
+                                .collect(Collectors.joining(".")));
                 copiedLength = tokens.get(index + 2 * (parts.size() - 1)).end();
             }
         }

@@ -62,7 +62,7 @@ public enum Scenario {
     public int getDefaultClientCount() {
         return switch (this) {
             case OPEN_CURSORS -> 600;
- case WORKSPACE -> 40;
+            case WORKSPACE -> 40;
             case DASHBOARD_OVERLOAD -> 240;
             default -> 60;
         };

@@ -76,14 +76,20 @@ final class ScenarioActivity {
     }
 
     /** Returns whether {@code query} has a dashboard's template but was sent by this scenario. */
- boolean isAddedDashboard(Observation query) { return (scenario == Scenario.UNCACHED_SCAN || scenario == Scenario.DASHBOARD_OVERLOAD || scenario == Scenario.WORKSPACE)
+    boolean isAddedDashboard(Observation query) {
+        return (scenario == Scenario.UNCACHED_SCAN
+                        || scenario == Scenario.DASHBOARD_OVERLOAD
+                        || scenario == Scenario.WORKSPACE)
                 && query.template().getRole() == QueryRole.DASHBOARD
                 && query.maxStalenessMicros() != Timestamps.toMicros(QueryDriver.FRESHNESS_LIMIT);
     }
 
     /** Runs during the measurement, and returns when its work is complete. */
     void runActivity() throws SQLException {
- if (scenario == Scenario.WORKSPACE) { new WorkspaceActivity(clientCount, run, window, report).runActivity(); return; }
+        if (scenario == Scenario.WORKSPACE) {
+            new WorkspaceActivity(clientCount, run, window, report).runActivity();
+            return;
+        }
         Timestamps.sleepUntil(window.startMicros());
         switch (scenario) {
             case LONG_SCAN -> runSlowScans(1);

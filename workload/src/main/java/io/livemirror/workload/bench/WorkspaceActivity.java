@@ -1,27 +1,28 @@
 package io.livemirror.workload.bench;
 
-import io.livemirror.workload.query.WorkloadQuery;
-import io.livemirror.workload.model.Timestamps;
-import io.livemirror.workload.model.Table;
-import java.sql.Statement;
-import java.sql.SQLException;
-import io.livemirror.workload.driver.ResultReader;
-import io.livemirror.workload.query.QueryTemplate;
-import io.livemirror.workload.driver.QuerySession;
-import io.livemirror.workload.query.QueryRole;
-import io.livemirror.workload.history.Observation;
-import io.livemirror.workload.driver.LoadRun;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ExecutionException;
 import io.livemirror.server.error.ErrorMessages;
-import java.time.Duration;
+import io.livemirror.workload.driver.LoadRun;
+import io.livemirror.workload.driver.QuerySession;
+import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.history.Distribution;
+import io.livemirror.workload.history.Observation;
+import io.livemirror.workload.model.Table;
+import io.livemirror.workload.model.Timestamps;
+import io.livemirror.workload.query.QueryRole;
+import io.livemirror.workload.query.QueryTemplate;
+import io.livemirror.workload.query.WorkloadQuery;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
 /** The named snapshots, subscriptions and copies of {@link Scenario#WORKSPACE}. The oracle checks what each of them contains. */
 record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, Report report) {
     private static final int SNAPSHOT_COUNT = 7;
@@ -32,14 +33,19 @@ record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, 
 
     /** Starts in the warm-up, and returns after the measurement. */
     void runActivity() throws SQLException {
-        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
+        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(
+                        Thread.ofPlatform().daemon().factory());
                 QuerySession session = openSession(0)) {
             List<Long> snapshotTimestamps = createSnapshots(session);
-            List<QueryTemplate> templates = QueryTemplate.listByRole(run.getWorkload().kind(), QueryRole.DASHBOARD);
+            List<QueryTemplate> templates =
+                    QueryTemplate.listByRole(run.getWorkload().kind(), QueryRole.DASHBOARD);
             List<Future<List<Observation>>> clients = new ArrayList<>();
             for (int index : IntStream.range(0, subscriptionCount).toArray()) {
-                clients.add(executor.submit(() -> runSubscriber(index, templates.get(index % templates.size()),
-                        index / templates.size() % QueryTemplate.PARAMETER_SET_COUNT, DASHBOARD_INTERVAL)));
+                clients.add(executor.submit(() -> runSubscriber(
+                        index,
+                        templates.get(index % templates.size()),
+                        index / templates.size() % QueryTemplate.PARAMETER_SET_COUNT,
+                        DASHBOARD_INTERVAL)));
             }
             clients.add(executor.submit(this::measureDelay));
             clients.add(executor.submit(this::copyRepeatedly));
@@ -61,7 +67,10 @@ record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, 
         List<Long> timestamps = new ArrayList<>();
         for (int index = 0; index < SNAPSHOT_COUNT; index++) {
             timestamps.add(period.interpolateTime((double) index / SNAPSHOT_COUNT));
-            ResultReader.executeStatements(session.getConnection(), List.of("CREATE SNAPSHOT bench_%d AT '%s'".formatted(index, Timestamps.toInstant(timestamps.getLast()))));
+            ResultReader.executeStatements(
+                    session.getConnection(),
+                    List.of("CREATE SNAPSHOT bench_%d AT '%s'"
+                            .formatted(index, Timestamps.toInstant(timestamps.getLast()))));
         }
         return timestamps;
     }
@@ -71,13 +80,16 @@ record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, 
         for (int index = 0; index < timestamps.size(); index++) {
             try (QuerySession session = openSession(index)) {
                 Connection connection = session.getConnection();
-                ResultReader.executeStatements(connection, List.of("CREATE SNAPSHOT IF NOT EXISTS bench_" + index, "SET snapshot_name = bench_" + index));
+                ResultReader.executeStatements(
+                        connection,
+                        List.of("CREATE SNAPSHOT IF NOT EXISTS bench_" + index, "SET snapshot_name = bench_" + index));
                 run.recordObservation(readChecksum(session, tables.get(index % tables.size()), timestamps.get(index)));
             }
         }
     }
 
-    private List<Observation> runSubscriber(int nodeIndex, QueryTemplate template, long parameter, Duration interval) throws SQLException {
+    private List<Observation> runSubscriber(int nodeIndex, QueryTemplate template, long parameter, Duration interval)
+            throws SQLException {
         try (QuerySession session = openSession(nodeIndex)) {
             return Subscriber.recordStates(session, template, parameter, interval, window.endMicros(), parameter == 0);
         }
@@ -85,10 +97,14 @@ record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, 
 
     private List<Observation> measureDelay() throws SQLException {
         List<Observation> states = runSubscriber(0, QueryTemplate.PARCELS_BY_STATUS, 1, MEASURED_INTERVAL);
-        Distribution delays = Subscriber.computeDelays(states, new TimeWindow(window.startMicros(), window.endMicros() - Timestamps.MICROS_PER_SECOND));
+        Distribution delays = Subscriber.computeDelays(
+                states, new TimeWindow(window.startMicros(), window.endMicros() - Timestamps.MICROS_PER_SECOND));
         report.putFigure("subscriber_delay_p50_ms", delays.getPercentile(50));
         report.putFigure("subscriber_delay_p99_ms", delays.getPercentile(99));
-        report.requireCondition(delays.getPercentile(99) < MAX_DELAY_MILLIS, "a subscriber saw commits after %.0f ms at p99", delays.getPercentile(99));
+        report.requireCondition(
+                delays.getPercentile(99) < MAX_DELAY_MILLIS,
+                "a subscriber saw commits after %.0f ms at p99",
+                delays.getPercentile(99));
         return states;
     }
 
@@ -103,27 +119,39 @@ record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, 
                 long sentMicros = Timestamps.getCurrentMicros();
                 long rowCount = statement.executeLargeUpdate("CREATE TABLE parcel AS TABLE public.parcel");
                 long snapshotMicros = session.readSnapshotMicros();
-                copies.add(session.createObservation(QueryTemplate.CHECKSUM, Table.PARCEL.ordinal(), sentMicros,
+                copies.add(session.createObservation(
+                        QueryTemplate.CHECKSUM,
+                        Table.PARCEL.ordinal(),
+                        sentMicros,
                         new Observation.Answer(snapshotMicros, sentMicros, new long[] {rowCount}, null)));
                 if (!window.containsTime(Timestamps.getCurrentMicros())) {
-                    report.putSeries("create_table_as_seconds", copies.stream().mapToDouble(copy -> (copy.receivedMicros() - copy.sentMicros()) / 1e6));
+                    report.putSeries(
+                            "create_table_as_seconds",
+                            copies.stream().mapToDouble(copy -> (copy.receivedMicros() - copy.sentMicros()) / 1e6));
                     report.putFigure("create_table_as_row_count", rowCount);
                     copies.add(readChecksum(session, Table.PARCEL, snapshotMicros));
                     return copies;
                 }
-                ResultReader.executeStatements(session.getConnection(), List.of("TRUNCATE parcel", "VACUUM FULL parcel", "DROP TABLE parcel"));
+                ResultReader.executeStatements(
+                        session.getConnection(), List.of("TRUNCATE parcel", "VACUUM FULL parcel", "DROP TABLE parcel"));
             }
         }
     }
 
-    private static Observation readChecksum(QuerySession session, Table table, long expectedSnapshotMicros) throws SQLException {
+    private static Observation readChecksum(QuerySession session, Table table, long expectedSnapshotMicros)
+            throws SQLException {
         WorkloadQuery query = QueryTemplate.CHECKSUM.createQuery(table.ordinal());
         long sentMicros = Timestamps.getCurrentMicros();
         List<List<String>> rows = ResultReader.queryRows(session.getConnection(), query.formatSql());
-        return session.createObservation(QueryTemplate.CHECKSUM, table.ordinal(), sentMicros, ResultReader.createAnswer(query, rows, expectedSnapshotMicros, sentMicros, true));
+        return session.createObservation(
+                QueryTemplate.CHECKSUM,
+                table.ordinal(),
+                sentMicros,
+                ResultReader.createAnswer(query, rows, expectedSnapshotMicros, sentMicros, true));
     }
 
     private QuerySession openSession(int nodeIndex) {
-        return new QuerySession(run.getEndpoints(), nodeIndex, new QuerySession.Settings(STATEMENT_TIMEOUT, Duration.ZERO, true));
+        return new QuerySession(
+                run.getEndpoints(), nodeIndex, new QuerySession.Settings(STATEMENT_TIMEOUT, Duration.ZERO, true));
     }
 }

@@ -136,9 +136,20 @@ public final class QuerySession implements AutoCloseable {
     }
 
     /** Returns the observation of an answer that the caller has just read from this session's connection. */
-    public Observation createObservation(QueryTemplate template, long parameter, long sentMicros, Observation.Answer answer) {
-        return new Observation(template, parameter, connectionId, Math.floorMod(nodeIndex, endpoints.sqlAddresses().size()),
-                Timestamps.toMicros(settings.maxStaleness()), sentMicros, sentMicros, Timestamps.getCurrentMicros(), answer, null, null);
+    public Observation createObservation(
+            QueryTemplate template, long parameter, long sentMicros, Observation.Answer answer) {
+        return new Observation(
+                template,
+                parameter,
+                connectionId,
+                Math.floorMod(nodeIndex, endpoints.sqlAddresses().size()),
+                Timestamps.toMicros(settings.maxStaleness()),
+                sentMicros,
+                sentMicros,
+                Timestamps.getCurrentMicros(),
+                answer,
+                null,
+                null);
     }
 
     /** Returns the snapshot timestamp that the last result reported, or 0. */
