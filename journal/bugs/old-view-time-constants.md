@@ -9,5 +9,4 @@ Assuming UTC was rejected: it is another guess. Test: `ViewMeaningTest.storedVie
 **A key that became `citext` kept `Ann` and `ann` as two rows.** Refusing that `ALTER` was tried first, and would have cost every valid migration a reload.
 It now groups the stored keys, and fails with `23505` as in PostgreSQL. Test: `ChangeLogRulesTest.keyBecomesCaseInsensitiveOnlyWithoutDuplicates`.
 
-**Left as an assumption.** Releases before 0.4.0 compared such keys [as text](c6-keys-compared-as-text.md). A query can find the duplicates that this left, but
-not the rows whose deletes it missed, so no check shows that a table is right. The upgrade step is a reload.
+Duplicates that were already stored now [fail their table](c6-stored-duplicate-keys.md).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Release 0.3.0 stores each citext key under three spellings. After the upgrade, a change of a key must replace all three.
+"""Release 0.3.0 stores each citext key under three spellings. After the upgrade, queries must fail until a change of each key has replaced all three.
 
 The script reports the highest lag while the index is rebuilt, and compares the rows again after a restart from the checkpoint.
 """
@@ -15,6 +15,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from cluster import LAUNCHER, encode_heartbeat, encode_transaction, get_micros, require, run_main, wait_until
 from fault_cluster import create_fault_cluster, create_insert, log_event, start_thread
+from pgwire import SqlError
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--keys", type=int, default=400_000)
@@ -65,21 +66,38 @@ def main() -> tuple[bool, str]:
         time.sleep(10)
         source.stop_stream()
         log_event(f"max_lag={max(lags) // 1000}ms")
-        keys, changed_count = random.sample(range(OPTIONS.keys), 60_000), 0
-        for start in (0, 30_000):
-            changes = []
-            for index, key in enumerate(keys[start:start + 30_000]):
-                name = random.choice(SPELLINGS).format(key)
-                changes.append([{"op": "delete", "table": "account", "key": {"id": name}}, create_insert("account", id=name, amount=2),
-                                {"op": "update", "table": "account", "key": {"id": name}, "row": {"amount": 3}}][index % 3])
-            send_changes(changes)
-            changed_count += 10_000
-            expected = [(1, 3 * (OPTIONS.keys - 3 * changed_count)), (2, changed_count), (3, changed_count)]
-            require_rows(expected)
-            time.sleep(11 if start == 0 else 0)
+
+        def require_refusal() -> None:
+            for node_id in (1, 2, 3):
+                def is_refused() -> bool:
+                    try:
+                        answers.append(cluster.query_at(node_id, source.clock, QUERY).rows)
+                        return True
+                    except SqlError as error:
+                        return "duplicate primary keys" in str(error)
+
+                wait_until(is_refused, f"{node_id=} refuses the table")
+
+        answers = []
+        keys = random.sample(range(OPTIONS.keys), OPTIONS.keys)
+        changes = []
+        for index, key in enumerate(keys):
+            name = random.choice(SPELLINGS).format(key)
+            changes.append([{"op": "delete", "table": "account", "key": {"id": name}}, create_insert("account", id=name, amount=2),
+                            {"op": "update", "table": "account", "key": {"id": name}, "row": {"amount": 3}}][index % 3])
+        expected = [(2, len(keys[1::3])), (3, len(keys[2::3]))]
+        require_refusal()
+        for part, require_result in ((changes[:-1], require_refusal), (changes[-1:], lambda: require_rows(expected))):
+            send_changes(part)
+            require_result()
+            time.sleep(11 if len(part) > 1 else 0)
             cluster.kill_nodes(1, 2, 3)
             cluster.start_nodes(1, 2, 3)
-            require_rows(expected)
+            require_result()
+        if answers:
+            return False, f"a table with duplicate keys returned {answers[0]}"
+        cluster.execute_sql(1, "ALTER TABLE account ALTER id TYPE text")
+        require_rows(expected)
         return True, f"row_count={3 * OPTIONS.keys} max_lag={max(lags) // 1000}ms"
 
 

@@ -10,12 +10,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -36,7 +38,7 @@ public final class CatalogExchange implements MessageReceiver {
     private static final byte REQUEST = 1;
     /** A version and its compressed object. */
     private static final byte CONTENT = 2;
-    /** The sender's version, in reply to a content. */
+    /** The sender's version and, at feature level 3, that version's id, in reply to a content. */
     private static final byte ACKNOWLEDGEMENT = 3;
     /** The sender's version and the random id of its process. Only at feature level 3. */
     private static final byte PROCESS = 4;
@@ -108,7 +110,7 @@ public final class CatalogExchange implements MessageReceiver {
             message.get(compressed);
             executor.execute(() -> adoptCatalog(senderNodeId, version, processIds, compressed));
         } else if (type == ACKNOWLEDGEMENT
-                && recordAnswer(senderNodeId)
+                && recordAnswer(senderNodeId, isOwnVersion(version, message))
                 && version > catalogs.getCatalog().version()) {
             requestCatalog(transport, senderNodeId, catalogs.getCatalog().version());
         }
@@ -188,7 +190,7 @@ public final class CatalogExchange implements MessageReceiver {
         peerIds.forEach(nodeId -> transport.send(nodeId, Channel.CATALOG, encodeHeader(CONTENT, 0)));
     }
 
-    /** Returns whether a majority of the voters had no newer version than this node when asked at or after {@code sinceNanos}. */
+    /** Returns whether a majority of the voters had this node's version when asked at or after {@code sinceNanos}. */
     synchronized boolean isConfirmedByMajority(long sinceNanos) {
         Catalog catalog = catalogs.getCatalog();
         List<Integer> voterIds = Majorities.listVoterIds(catalog);
@@ -200,10 +202,21 @@ public final class CatalogExchange implements MessageReceiver {
         return voterIds.isEmpty() || 2 * confirmedCount > voterIds.size();
     }
 
+    /** After a put-back, the peers have an older version than a node that kept running, or another one with its number. */
+    private boolean isOwnVersion(long version, ByteBuffer versionId) {
+        Catalog catalog = catalogs.getCatalog();
+        return version == catalog.version() && versionId.equals(encodeVersionId(catalog));
+    }
+
+    private static ByteBuffer encodeVersionId(Catalog catalog) {
+        String versionId = catalog.features().hasLevel3() ? catalog.identity().findVersionId(0) : null;
+        return StandardCharsets.US_ASCII.encode(Objects.requireNonNullElse(versionId, ""));
+    }
+
     /** Returns whether a request was outstanding. */
-    private synchronized boolean recordAnswer(int nodeId) {
+    private synchronized boolean recordAnswer(int nodeId, boolean hasSameVersion) {
         Long sentNanos = requestNanos.remove(nodeId);
-        if (sentNanos != null) {
+        if (sentNanos != null && hasSameVersion) {
             confirmedNanos.put(nodeId, sentNanos);
         }
         return sentNanos != null;
@@ -303,10 +316,12 @@ public final class CatalogExchange implements MessageReceiver {
                 throw new UncheckedIOException(e);
             }
         }
+        Catalog catalog = catalogs.getCatalog();
         transport.send(
                 senderNodeId,
                 Channel.CATALOG,
-                encodeHeader(ACKNOWLEDGEMENT, catalogs.getCatalog().version()));
+                encodeHeader(ACKNOWLEDGEMENT, catalog.version()),
+                encodeVersionId(catalog));
     }
 
     private static ByteBuffer encodeHeader(byte type, long version) {

@@ -30,6 +30,9 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
     /** How long a confirmation lets a node apply the rights in its catalog. A revocation waits that long for a silent node. */
     private static final Duration RIGHTS_LEASE = Duration.ofSeconds(3);
 
+    /** After a longer interval without a read, a copy of the store may have been put back. It is below {@link #RIGHTS_LEASE}. */
+    private static final Duration MAX_UNVERIFIED_INTERVAL = Duration.ofSeconds(2);
+
     private final CatalogService catalogs;
     private final CatalogExchange exchange;
     private final VoterHistory voters;
@@ -86,7 +89,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         return getCatalog();
     }
 
-    /** Returns once this node knows every revocation that has completed. The calling statement can be cancelled. */
+    /** Returns once this node knows every completed revocation and put-back. The calling statement can be cancelled. */
     public void confirmRights() {
         requireConfirmation(environment.getMonotonicNanos() - RIGHTS_LEASE.toNanos());
     }
@@ -217,6 +220,14 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
 
     private void requireConfirmation(long sinceNanos) {
         if (!waitForConfirmation(sinceNanos, CONFIRMATION_TIMEOUT)) {
+            LivemirrorException conflict = catalogs.findHistoryConflict();
+            if (conflict != null) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "this node's definitions have been discarded; connect to another node (" + conflict.getMessage()
+                                + ")",
+                        conflict);
+            }
             LivemirrorException failure = readFailure;
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -231,7 +242,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         while (storeConfirmedNanos - sinceNanos < 0
                 && !(isStoreUnavailable() && exchange.isConfirmedByMajority(sinceNanos))) {
             long elapsedNanos = environment.getMonotonicNanos() - startNanos;
-            if (elapsedNanos > timeout.toNanos()) {
+            if (elapsedNanos > timeout.toNanos() || catalogs.findHistoryConflict() != null) {
                 return false;
             }
             // After a failure the poll retries the store, so that waiting statements do not flood it.
@@ -244,7 +255,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
             environment.parkNanos(Math.min(elapsedNanos / 4, MAX_CHECK_INTERVAL_NANOS));
             ThreadBudget.checkCancellation();
         }
-        return true;
+        return catalogs.findHistoryConflict() == null;
     }
 
     @Override
@@ -280,6 +291,10 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
 
     private void readStore() {
         try {
+            // The absence of a next version does not show that the store still has this node's history.
+            if (readStartNanos - storeConfirmedNanos > MAX_UNVERIFIED_INTERVAL.toNanos()) {
+                catalogs.repairStore();
+            }
             catalogs.refresh();
             storeConfirmedNanos = readStartNanos;
             readFailure = null;

@@ -34,6 +34,8 @@ public final class CatalogService {
     /** This node's version when it last learned of a process's start, including its own. */
     private volatile long restartVersion;
 
+    private volatile @Nullable LivemirrorException historyConflict;
+
     /**
      * A version that was in the object store after each of the processes {@code processIds} had started. It therefore
      * belongs to no history that a put-back before those starts has discarded.
@@ -94,6 +96,8 @@ public final class CatalogService {
             return getCatalog();
         } catch (IOException e) {
             throw createUnavailable(e);
+        } catch (LivemirrorException e) {
+            throw recordHistoryConflict(e);
         }
     }
 
@@ -106,9 +110,25 @@ public final class CatalogService {
             Set<Long> processIds = listPeerProcessIds();
             Catalog known = getCatalog();
             publish(new Observation(store.containsCatalog(known) ? known : store.readNewest(known, false), processIds));
+
         } catch (IOException e) {
             throw createUnavailable(e);
+        } catch (LivemirrorException e) {
+            throw recordHistoryConflict(e);
         }
+    }
+
+    /** Returns why this node's version is not part of the object store's history, once a read has shown that. Never blocks. */
+    @Nullable
+    LivemirrorException findHistoryConflict() {
+        return historyConflict;
+    }
+
+    private LivemirrorException recordHistoryConflict(LivemirrorException error) {
+        if (error.getSqlState() == SqlState.CONFIG_FILE_ERROR) {
+            historyConflict = error;
+        }
+        return error;
     }
 
     /**

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.objectstore.InterceptedObjectStore;
 import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.protocol.transport.Channel;
+import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,10 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes, of which the third can lose the object store and its peers. */
@@ -149,6 +153,55 @@ class CatalogConfirmationTest {
 
         acknowledgeCatalog(2);
         third.requireRevocations(baseVersion);
+    }
+
+    /** The peers do not tell the third node of their restart, so it has only the interval since its last read. */
+    @ParameterizedTest
+    @CsvSource({"false,true", "true,true", "false,false", "true,false"})
+    void nodeThatWasPausedThroughAPutBackConfirmsNothing(boolean isForked, boolean reachesStore) throws IOException {
+        propagators.forEach(CatalogPropagator::close);
+        receivers.clear();
+        MemoryObjectStore copy = new MemoryObjectStore();
+        InterceptedObjectStore pausedStore = new InterceptedObjectStore(copy, "catalog/");
+        AtomicLong pausedNanos = new AtomicLong();
+        CatalogService paused = new CatalogService(pausedStore, null, new CatalogEnvironment() {
+            @Override
+            public long getMonotonicNanos() {
+                return System.nanoTime() + pausedNanos.get();
+            }
+        });
+        Catalog kept = paused.update(editor -> {
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                editor.putNode(new NodeDefinition(nodeId, "localhost", 1, 2, 3, 4, "", false));
+                editor.registerFeatures(nodeId, FeatureRange.SUPPORTED);
+            }
+            editor.createSource("shard", false, null);
+        });
+        assertThat(kept.features().hasLevel3()).isTrue();
+        String keptKey = copy.list("catalog/").getLast();
+        byte[] keptContent = copy.get(keptKey);
+        paused.update(editor -> editor.removeObject(kept.findSource("shard").id()));
+        CatalogPropagator third = CatalogPropagator.start(paused, new DirectTransport(3));
+        propagators.add(third);
+        third.confirmRights();
+
+        copy.delete(copy.list("catalog/").getLast());
+        copy.put(keptKey, MemorySegment.ofArray(keptContent));
+        if (isForked) {
+            new CatalogService(copy).update(editor -> editor.addSchema("fork"));
+        }
+        if (!reachesStore) {
+            pausedStore.isAvailable = false;
+            for (int nodeId : List.of(1, 2)) {
+                propagators.add(CatalogPropagator.start(new CatalogService(copy), new DirectTransport(nodeId)));
+            }
+        }
+        pausedNanos.set(Duration.ofMinutes(1).toNanos());
+
+        assertThat(third.tryConfirmRights(Duration.ofMillis(300))).isFalse();
+        if (reachesStore) {
+            assertThatThrownBy(third::confirmCatalog).hasMessageContaining("definitions have been discarded");
+        }
     }
 
     private void acknowledgeCatalog(int nodeId) {

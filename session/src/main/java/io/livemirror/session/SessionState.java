@@ -71,17 +71,12 @@ final class SessionState {
     }
 
     void confirmRights() {
-        confirmRights(getAuthorization());
-    }
-
-    private void confirmRights(Authorization authorization) {
-        service.confirmRights(authorization.sessionRole());
-        service.confirmRights(authorization.currentRole());
+        service.confirmRights();
     }
 
     /** Returns the newest definition of the role whose rights apply to an open result, whatever SET ROLE has run since. */
     RoleDefinition reauthorizeRole(Authorization earlier) {
-        confirmRights(earlier.reloadRoles(getRoleCatalog()));
+        confirmRights();
         // The confirmation can have loaded a newer catalog.
         return earlier.reloadRoles(getRoleCatalog()).currentRole();
     }

@@ -127,7 +127,7 @@ public final class SqlService implements AutoCloseable {
      * replaced during that check, or before it without this node's knowledge.
      */
     public RoleDefinition confirmLogin(RoleDefinition authenticated) {
-        confirmRights(authenticated);
+        confirmRights();
         RoleDefinition role = getCatalog().roles().get(authenticated.id());
         if (role == null || !Objects.equals(role.scramVerifier(), authenticated.scramVerifier())) {
             throw new LivemirrorException(
@@ -142,16 +142,14 @@ public final class SqlService implements AutoCloseable {
         return role;
     }
 
-    /** Waits until this node knows all revocations. Where anyone can log in as this superuser, there is nothing to protect. */
-    void confirmRights(RoleDefinition role) {
-        if (needsConfirmation(role)) {
-            environment.propagator().confirmRights();
-        }
+    /** See {@link CatalogPropagator#confirmRights}. */
+    void confirmRights() {
+        environment.propagator().confirmRights();
     }
 
     /** Like {@link #confirmRights}, but returns false after {@code timeout}. */
-    public boolean tryConfirmRights(RoleDefinition role, Duration timeout) {
-        return !needsConfirmation(role) || environment.propagator().tryConfirmRights(timeout);
+    public boolean tryConfirmRights(Duration timeout) {
+        return environment.propagator().tryConfirmRights(timeout);
     }
 
     /** See {@link CatalogPropagator#getTablesVersion}. */
@@ -162,10 +160,6 @@ public final class SqlService implements AutoCloseable {
     /** See {@link CatalogPropagator#waitForReplicatedTables}. */
     public boolean waitForReplicatedTables(Catalog catalog, Duration timeout) {
         return environment.propagator().waitForReplicatedTables(catalog, timeout);
-    }
-
-    private boolean needsConfirmation(RoleDefinition role) {
-        return environment.requiresPassword() || !role.administrator() || role.scramVerifier() != null;
     }
 
     /**

@@ -47,6 +47,7 @@ class KeyEqualityTest extends ReplicaPairTest {
 
         pair.commitChanges(() -> insertRow(equalKey, "second"));
         assertRows(equalKey + "|second|1");
+        assertState(TableState.READY);
 
         pair.commitCheckpoint();
         pair.follower.restartStore();
@@ -115,6 +116,7 @@ class KeyEqualityTest extends ReplicaPairTest {
         pair.follower.restartStore();
         pair.finishWork(Duration.ofSeconds(1));
         assertRows("ANN|new|1", "Ann|old|1", "Bob|old|1", "Cy|old|1", "Dee|old|1", "bob|new|1", "cy|new|1");
+        assertState(TableState.DUPLICATE_KEYS);
 
         pair.commitChanges(() -> {
             source.deleteRow(KEYED_ID, Map.of(1, "ann"));
@@ -126,6 +128,10 @@ class KeyEqualityTest extends ReplicaPairTest {
 
         assertRows("Bob|new|2", "Cy|old|1", "DEE|new|1", "cy|new|1");
         assertThat(pair.follower.getStatistics(KEYED_ID).liveRowCount()).isEqualTo(4);
+        assertState(TableState.DUPLICATE_KEYS);
+
+        pair.commitChanges(() -> insertRow("CY", "new"));
+        assertState(TableState.READY);
     }
 
     @Test
@@ -142,6 +148,28 @@ class KeyEqualityTest extends ReplicaPairTest {
         pair.commitChanges(() -> List.of("Ann", "ann").forEach(key -> insertRow(key, "new")));
 
         assertRows("Ann|new|1", "ann|new|1");
+    }
+
+    @Test
+    void uniqueSnapshotBeforeTheNewComparisonDoesNotHideALaterDuplicate() {
+        source.defineTable(BY_BYTES);
+        long uniqueTimestamp = pair.commitChanges(() -> insertRow("Ann", "old"));
+        pair.commitChanges(() -> insertRow("ann", "new"));
+        source.defineTable(BY_BYTES.withKeysComparedByValue());
+        pair.commitChanges(() -> insertRow("Bob", "new"));
+
+        try (SnapshotPin pin = pair.pinSnapshot(pair.uploader, uniqueTimestamp)) {
+            assertThat(pin.getTableState(KEYED_ID)).isEqualTo(TableState.READY);
+        }
+        assertState(TableState.DUPLICATE_KEYS);
+    }
+
+    private void assertState(TableState expectedState) {
+        for (TestReplica replica : pair.replicas) {
+            try (SnapshotPin pin = pair.pinSnapshot(replica, pair.getWatermark())) {
+                assertThat(pin.getTableState(KEYED_ID)).isEqualTo(expectedState);
+            }
+        }
     }
 
     private void insertRow(String key, String status) {

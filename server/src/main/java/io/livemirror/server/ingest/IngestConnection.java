@@ -147,7 +147,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                     ? authenticator.authenticate(request.user(), request.password(), client)
                     : authenticator.authenticateProof(
                             login.user, login.exchange, String.valueOf(request.password()), client);
-            if (!confirmRights(authenticated, LOGIN_CONFIRMATION_TIMEOUT)) {
+            if (!confirmRights(LOGIN_CONFIRMATION_TIMEOUT)) {
                 return;
             }
             RoleDefinition role = sql.confirmLogin(authenticated);
@@ -155,7 +155,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             if (request.startsSession()) {
                 String historyId = catalogs.getCatalog().identity().formatHistoryId();
                 socket.eventLoop().execute(() -> startSession(role));
-                while (socket.isActive() && confirmRights(role, SESSION_CONFIRMATION_TIMEOUT)) {
+                while (socket.isActive() && confirmRights(SESSION_CONFIRMATION_TIMEOUT)) {
                     LockSupport.parkNanos(CONFIRMATION_INTERVAL.toNanos());
                     if (!historyId.equals(catalogs.getCatalog().identity().formatHistoryId())) {
                         // The sender fails when it finds the new id in the next directory.
@@ -180,8 +180,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     }
 
     /** Closes the connection if this node may have missed a revocation. A client would take an error as final. */
-    private boolean confirmRights(RoleDefinition role, Duration timeout) {
-        if (sql.tryConfirmRights(role, timeout)) {
+    private boolean confirmRights(Duration timeout) {
+        if (sql.tryConfirmRights(timeout)) {
             return true;
         }
         LOGGER.info(

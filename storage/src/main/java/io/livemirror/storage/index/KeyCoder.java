@@ -243,6 +243,20 @@ public final class KeyCoder {
         }
     }
 
+    /** Returns the normalized keys of the selected rows. */
+    public ColumnVector[] readKeys(RowSelection selection) {
+        ColumnVector[] keys = new ColumnVector[columns.size()];
+        for (int index = 0; index < keys.length; index++) {
+            VectorBuffer buffer = new VectorBuffer(columns.get(index).type());
+            selection
+                    .data()
+                    .loadAdaptedColumn(columns.get(index))
+                    .gather(selection.rowIndexes(), 0, selection.getRowCount(), buffer);
+            keys[index] = buffer.toVector();
+        }
+        return normalizeKeys(keys, selection.getRowCount());
+    }
+
     /** Returns the normalized keys of the first {@code count} of {@code rowIndexes}, each in its element of {@code rowGroups}. For the replay thread. */
     public ColumnVector[] readKeys(RowGroup[] rowGroups, int[] rowIndexes, int count, ValueGatherer gatherer) {
         VectorBuffer[] buffers = gatherer.startColumns(columns);

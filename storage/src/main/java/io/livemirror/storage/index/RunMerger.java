@@ -3,11 +3,16 @@ package io.livemirror.storage.index;
 import io.livemirror.core.file.PagedRange;
 import io.livemirror.core.file.SequentialReader;
 import io.livemirror.core.memory.NativeMemory;
+import io.livemirror.storage.memory.PairArray;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Predicate;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Merges index runs into one file of a larger run. */
@@ -45,6 +50,42 @@ public final class RunMerger {
                     minCode,
                     maxEntryCount,
                     writer);
+        } finally {
+            cursors.forEach(RunCursor::closeReader);
+        }
+    }
+
+    /**
+     * Returns whether {@code predicate} accepts the row ids of a code that has several entries in {@code runs} and in the sorted (code,
+     * row id) pairs {@code otherEntries}. Where runs overlap, a row id is repeated.
+     */
+    public static boolean matchesSharedCode(
+            List<IndexRun> runs, PairArray otherEntries, Predicate<LongArrayList> predicate) {
+        List<RunCursor> cursors =
+                runs.stream().map(run -> new RunCursor(run, 0, (_, _) -> {})).toList();
+        try {
+            PriorityQueue<RunCursor> queue = new PriorityQueue<>(Comparator.comparingLong(RunCursor::getCode));
+            cursors.stream().filter(RunCursor::advanceEntry).forEach(queue::add);
+            LongArrayList rowIds = new LongArrayList();
+            for (int index = 0; index < otherEntries.getSize() || !queue.isEmpty(); rowIds.clear()) {
+                long code = Math.min(
+                        index < otherEntries.getSize() ? otherEntries.getKey(index) : Long.MAX_VALUE,
+                        queue.isEmpty() ? Long.MAX_VALUE : queue.element().getCode());
+                while (index < otherEntries.getSize() && otherEntries.getKey(index) == code) {
+                    rowIds.addLong(otherEntries.getValue(index++));
+                }
+                while (!queue.isEmpty() && queue.element().getCode() == code) {
+                    RunCursor cursor = queue.remove();
+                    rowIds.addLong(cursor.entries.getRowId(cursor.position));
+                    if (cursor.advanceEntry()) {
+                        queue.add(cursor);
+                    }
+                }
+                if (rowIds.size() > 1 && predicate.test(rowIds)) {
+                    return true;
+                }
+            }
+            return false;
         } finally {
             cursors.forEach(RunCursor::closeReader);
         }

@@ -77,7 +77,15 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     @Override
     public TableState getTableState(int tableId) {
         TableVersion table = findTable(tableId);
-        return table == null ? TableState.READY : table.findEpoch(timestamp).getState();
+        if (table == null) {
+            return TableState.READY;
+        }
+        TableState state = table.findEpoch(timestamp).getState();
+        return state == TableState.READY
+                        && table.keyCoder().mayFindDuplicates()
+                        && readFiles(() -> registry.getKeyCheck(tableId, table).hasDuplicate(table, timestamp))
+                ? TableState.DUPLICATE_KEYS
+                : state;
     }
 
     @Override

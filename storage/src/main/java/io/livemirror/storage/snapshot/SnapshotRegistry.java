@@ -28,6 +28,7 @@ public final class SnapshotRegistry {
     private final Map<Integer, TableCorruption> corruptionsByTableId = new ConcurrentHashMap<>();
     private final Map<Integer, String> pastCorruptionsByTableId = new ConcurrentHashMap<>();
     private final LocalIndexes indexes = new LocalIndexes();
+    private final Map<Integer, DuplicateKeyCheck> keyChecksByTableId = new ConcurrentHashMap<>();
     private boolean retainsCorruptions;
     private final Map<Integer, Integer> slotsByTableId = new ConcurrentHashMap<>();
     private final Queue<Integer> freeSlots = new ArrayDeque<>();
@@ -111,6 +112,11 @@ public final class SnapshotRegistry {
         return indexes;
     }
 
+    DuplicateKeyCheck getKeyCheck(int tableId, TableVersion table) {
+        return keyChecksByTableId.compute(
+                tableId, (_, check) -> check != null && check.appliesTo(table) ? check : new DuplicateKeyCheck(table));
+    }
+
     public RetiredParts getRetiredParts() {
         return retiredParts;
     }
@@ -163,6 +169,7 @@ public final class SnapshotRegistry {
         dropVersionsByTableId.putIfAbsent(tableId, version.number + 1);
         maxDroppedTableId = Math.max(maxDroppedTableId, tableId);
         definedTableIds.remove(tableId);
+        keyChecksByTableId.remove(tableId);
         if (slotsByTableId.containsKey(tableId)) {
             return publishSlot(tableId, null);
         }

@@ -107,6 +107,10 @@ final class CatalogSimulation {
             }
             waitForConvergence();
         }
+        if (scheduler.drawChance(0.25)) {
+            injectFaults(true);
+            waitForConvergence();
+        }
         long takeoverCount = listProcesses().stream()
                 .filter(process -> process.node.peerPort() >= nodeCount)
                 .count();
