@@ -85,9 +85,12 @@ final class RowPool {
         setState(slot, slot < 0 ? olderRows.getValue(--olderRowCount) : getState(ringStart++));
     }
 
-    /** The pool must not change while the stream runs, which may be in parallel. */
-    LongStream streamStates() {
-        return IntStream.concat(IntStream.range(-olderRowCount, 0), IntStream.range(ringStart, ringEnd))
-                .mapToLong(this::getState);
-    }
+    int getRowCount() {
+return olderRowCount + getRecentRowCount();
+}
+
+/** Returns the slot of the row with {@code rowIndex}, which is below {@link #getRowCount}. */
+int findSlot(int rowIndex) {
+return rowIndex < olderRowCount ? rowIndex - olderRowCount : ringStart + rowIndex - olderRowCount;
+}
 }

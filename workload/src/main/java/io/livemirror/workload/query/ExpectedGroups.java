@@ -39,7 +39,7 @@ final class ExpectedGroups {
         group[measures.length]++;
     }
 
-    synchronized void mergeTable(ExpectedGroups other) {
+    private synchronized void mergeTable(ExpectedGroups other) {
         other.groups.forEachLong((codes, otherGroup) -> {
             long[] group = findGroup(codes);
             for (int index = 0; index < measures.length; index++) {
@@ -88,7 +88,12 @@ final class ExpectedGroups {
         return row;
     }
 
-    /** Returns an evaluation that fills one such table per source with {@code scan}, and merges them into this one. */
+    /** Adds the rows of {@code selection} with {@code adder}, which receives a private table of each thread. */
+void addRows(Selection selection, SourceGenerator source, long nowMicros, BiConsumer<ExpectedGroups, long[]> adder) {
+selection.accumulateRows(source, nowMicros, () -> new ExpectedGroups(keys, List.of(measures)), adder).forEach(this::mergeTable);
+}
+
+/** Returns an evaluation in which {@code scan} calls {@link #addRows} for each source. */
     WorkloadQuery.Evaluation createEvaluation(BiConsumer<SourceGenerator, ExpectedGroups> scan) {
         return createEvaluation(scan, ExpectedGroups::formatRows);
     }
@@ -98,9 +103,7 @@ final class ExpectedGroups {
         return new WorkloadQuery.Evaluation() {
             @Override
             public void addSource(SourceGenerator source) {
-                ExpectedGroups sourceGroups = new ExpectedGroups(keys, List.of(measures));
-                scan.accept(source, sourceGroups);
-                mergeTable(sourceGroups);
+                scan.accept(source, ExpectedGroups.this);
             }
 
             @Override

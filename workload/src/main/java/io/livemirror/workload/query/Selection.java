@@ -1,5 +1,7 @@
 package io.livemirror.workload.query;
 
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.RowDefinition;
@@ -26,23 +28,24 @@ record Selection(Table table, List<Filter> filters) {
         return filters.stream().anyMatch(Filter::relativeToNow);
     }
 
-    void forEachRow(SourceGenerator source, long nowMicros, Consumer<long[]> consumer) {
-        Filter[] allFilters = filters.toArray(Filter[]::new);
-        source.forEachRow(table, row -> {
-            for (Filter filter : allFilters) {
-                if (!filter.acceptsValue(row[filter.column().index()] - (filter.relativeToNow() ? nowMicros : 0))) {
-                    return;
-                }
-            }
-            consumer.accept(row);
-        });
-    }
+    /** Like {@link SourceGenerator#accumulateRows}, for the selected rows. */
+<A> List<A> accumulateRows(SourceGenerator source, long nowMicros, Supplier<A> accumulatorFactory, BiConsumer<A, long[]> adder) {
+Filter[] allFilters = filters.toArray(Filter[]::new);
+return source.accumulateRows(table, accumulatorFactory, (accumulator, row) -> {
+for (Filter filter : allFilters) {
+if (!filter.acceptsValue(row[filter.column().index()] - (filter.relativeToNow() ? nowMicros : 0))) {
+return;
+}
+}
+adder.accept(accumulator, row);
+});
+}
 
-    long[] mapRows(SourceGenerator source, long nowMicros, ToLongFunction<long[]> mapper) {
-        LongStream.Builder results = LongStream.builder();
-        forEachRow(source, nowMicros, row -> results.add(mapper.applyAsLong(row)));
-        return results.build().toArray();
-    }
+/** {@code mapper} must be thread-safe. */
+long[] mapRows(SourceGenerator source, long nowMicros, ToLongFunction<long[]> mapper) {
+return accumulateRows(source, nowMicros, LongStream::builder, (results, row) -> results.add(mapper.applyAsLong(row)))
+.stream().flatMapToLong(LongStream.Builder::build).toArray();
+}
 
     /** Returns whether {@link #countCandidates} is the exact number of selected rows. */
     boolean isCountedExactly() {

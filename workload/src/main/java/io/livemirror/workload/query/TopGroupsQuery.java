@@ -47,7 +47,7 @@ record TopGroupsQuery(Selection selection, Column key, Column summedColumn) impl
     public Evaluation createEvaluation(long nowMicros) {
         return new ExpectedGroups(List.of(GroupKey.of(key)), List.of(Measure.ofSum(summedColumn)))
                 .createEvaluation(
-                        (source, groups) -> selection.forEachRow(source, nowMicros, groups::addRow),
+                        (source, groups) -> groups.addRows(selection, source, nowMicros, ExpectedGroups::addRow),
                         groups -> groups.formatTopRows(LIMIT));
     }
 }

@@ -71,16 +71,14 @@ record TopRowsQuery(Selection selection, List<Column> columns) implements Worklo
         return new Evaluation() {
             @Override
             public void addSource(SourceGenerator source) {
-                PriorityQueue<long[]> topRows = new PriorityQueue<>(rowOrder.reversed());
-                selection.forEachRow(source, nowMicros, row -> {
+                selection.accumulateRows(source, nowMicros, () -> new PriorityQueue<>(rowOrder.reversed()), (topRows, row) -> {
                     if (topRows.size() < LIMIT) {
                         topRows.add(row.clone());
                     } else if (rowOrder.compare(row, topRows.element()) < 0) {
                         topRows.remove();
                         topRows.add(row.clone());
                     }
-                });
-                candidates.addAll(topRows);
+                }).forEach(candidates::addAll);
             }
 
             @Override
