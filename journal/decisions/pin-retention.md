@@ -10,11 +10,18 @@ are those of each row version that any pin sees, with its index entry: about 740
 | Before | 536 MB | 759 MB | 2,040 MB | 2.72 | 1.38 |
 | A durable pin moves to its checkpoint's files, with the [spill cache](spills-while-behind.md) and the new index | 535 MB | 41 MB | 1,293 MB | 1.75 | 1.38 |
 | A pinned dead row counts a tenth, until 32% of the table is dead | 511 MB | 41 MB | 1,272 MB | 1.72 | 1.40 |
-| So does merging a pinned file. **This is the default.** | 434 MB | 41 MB | 1,195 MB | **1.62** | 1.46 |
-| No limit of 32%: `-Dlivemirror.deferPinnedRewrites=true` | 116 MB | 41 MB | 882 MB | 1.21 | 2.00, and 2.44 at 500 s |
+| So does merging a pinned file. | 434 MB | 41 MB | 1,195 MB | **1.62** | 1.46 |
+| No limit of 32% | 116 MB | 41 MB | 882 MB | 1.21 | 2.00, and 2.44 at 500 s |
+| A limit of 60%, only while three pins are over 30 s old. **This is the default.** | 116 MB | 41 MB | 881 MB | **1.21** | 2.07, and at most 2.26 |
 
-**The default misses the target.** Meeting it makes every fresh scan read up to 1.8 times as many rows, and the benchmark's rewrite backlog then grows. In this run the table turns over five times under the pins.
-The limit on deferred merges was added afterwards, and is above this run's file counts.
+**Meeting the target costs scans.** Under these pins the table turns over five times, and an uncached scan reads up to 1.6 times as many rows as without them.
+The unlimited variant was off by default for three reasons, each of which now has a bound:
+
+| Risk | Bound |
+| --- | --- |
+| One long scan makes the rewrite backlog grow, although it keeps only one generation of files | Fewer than three pins keep the limit of 32% |
+| Slow scans defer rewrites, which slows the next scans | Pins count from 30 s |
+| A large table doubles | At most 4.2 million dead rows above the 32% |
 
 The first guess was that dead rows trigger the rewrites. With a weight of a quarter and no limit they still wrote 502 MB, because merges of the small flushed files paid for them.
 

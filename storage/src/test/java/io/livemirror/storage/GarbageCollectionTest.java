@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -194,6 +195,30 @@ class GarbageCollectionTest extends ReplicaPairTest {
                     .isZero();
             pair.assertSnapshot(pin);
         }
+    }
+
+    @Test
+    void staggeredOldPinsDeferRewritesUntilThreeFifthsOfTheRowsAreDead() {
+        int rowCount = 20 * BUFFER_ROW_COUNT;
+        pair.insertKeys(IntStream.range(0, rowCount));
+        pair.finishDelayedWork();
+        long initialCount = pair.uploader.getStatistics(TABLE_ID).rewriteCount();
+        List<SnapshotPin> pins = new ArrayList<>();
+        for (int step = 0; step < 7; step++) {
+            assertThat(pair.uploader.getStatistics(TABLE_ID).rewriteCount()).isEqualTo(initialCount);
+            pins.add(pair.pinSnapshot(pair.uploader, pair.getWatermark()));
+            pair.source.beginTransaction(TimeUnit.MINUTES.toMicros(1));
+            pair.source.commitTransaction();
+            int remainder = step;
+            pair.deleteKeys(IntStream.range(0, rowCount).filter(key -> key % 11 == remainder));
+            pair.finishDelayedWork();
+        }
+        assertThat(pair.uploader.getStatistics(TABLE_ID).rewriteCount()).isGreaterThan(initialCount);
+        pins.forEach(pair::assertSnapshot);
+        pins.forEach(SnapshotPin::close);
+        pair.finishDelayedWork();
+        assertThat(pair.uploader.getStatistics(TABLE_ID).rewriteBacklogRowCount())
+                .isZero();
     }
 
     @Test

@@ -4,12 +4,15 @@ import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.PinSet;
 import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Chooses the consecutive row groups of one table that become one file. It is used for one decision. */
@@ -48,10 +51,19 @@ public final class FilePlanner {
     private static final int MAX_DEFERRED_FILE_COUNT = 64;
 
     /**
-     * Lifts both limits. Sixty staggered pins on a small, hot table then retain a quarter less, but scans read up to 2.4 times the live rows, so it
-     * is off. Turn it on if the object store's space matters more. See journal/decisions/pin-retention.md.
+     * With this many old pins of a table, each generation of rewritten files would be kept for another one. So they defer longer, at
+     * the cost of scans; see journal/decisions/pin-retention.md.
      */
-    private static final boolean DEFERS_WITHOUT_LIMIT = Boolean.getBoolean("livemirror.deferPinnedRewrites");
+    private static final int MIN_STAGGERED_PIN_COUNT = 3;
+
+    /** Younger pins are mostly scans, which would prolong each other by deferring rewrites. */
+    private static final long MIN_STAGGERED_PIN_AGE_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+    /** Their limit, which keeps scans within 2.5 times the live rows. */
+    private static final double MAX_STAGGERED_FRACTION = 0.6;
+
+    /** It adds at most the dead rows of this many full files to a scan of any table. */
+    private static final int MAX_STAGGERED_FILE_COUNT = 8;
 
     private final TableStore table;
     private final RowGroupList groups;
@@ -161,15 +173,23 @@ public final class FilePlanner {
     }
 
     /** {@code deadRowCount} is the number of rows in the table's uploaded files that are deleted at the horizon. */
-    RewriteSearch startRewriteSearch(long deadRowCount, Predicate<RowGroup> isCandidate) {
+    RewriteSearch startRewriteSearch(long deadRowCount, Supplier<PinSet> tablePins, Predicate<RowGroup> isCandidate) {
         boolean hasTooManyDeadRows = deadRowCount
                 > MAX_DEAD_FRACTION * table.getTracker().getTotals().uploadedRowCount();
         long rowCount = table.getTracker().getTotals().uploadedRowCount();
-        boolean mayDefer = DEFERS_WITHOUT_LIMIT
-                || (deadRowCount <= MAX_DEFERRED_FRACTION * rowCount
-                        && groups.getSize()
-                                <= MAX_DEFERRED_FILE_COUNT + 3 * rowCount / configuration.maxFileRowCount());
+        double deferredRowCount = deadRowCount - MAX_DEFERRED_FRACTION * rowCount;
+        double maxStaggeredRowCount = Math.min(
+                (MAX_STAGGERED_FRACTION - MAX_DEFERRED_FRACTION) * rowCount,
+                (double) MAX_STAGGERED_FILE_COUNT * configuration.maxFileRowCount());
+        boolean mayDefer = groups.getSize() <= MAX_DEFERRED_FILE_COUNT + 3 * rowCount / configuration.maxFileRowCount()
+                && (deferredRowCount <= 0
+                        || (deferredRowCount <= maxStaggeredRowCount && hasStaggeredPins(tablePins.get())));
         return new RewriteSearch(hasTooManyDeadRows, mayDefer ? PINNED_ROW_WEIGHT : 1, isCandidate);
+    }
+
+    private boolean hasStaggeredPins(PinSet pins) {
+        return pins.listTimestamps(horizon - MIN_STAGGERED_PIN_AGE_MICROS, 0, Long.MAX_VALUE).length
+                >= MIN_STAGGERED_PIN_COUNT;
     }
 
     /**

@@ -355,7 +355,10 @@ final class TableMaintenance {
         int start = rewriteCursor < newestStart ? rewriteCursor : 0;
         int end = Math.min(newestStart, start + REWRITE_WINDOW_SIZE);
         FilePlanner.RewriteSearch search = createPlanner()
-                .startRewriteSearch(deadRowCount, group -> context.role().isReferenceable(group.getObject()));
+                .startRewriteSearch(
+                        deadRowCount,
+                        () -> source.snapshots().capturePins().selectTable(table.getId()),
+                        group -> context.role().isReferenceable(group.getObject()));
         search.examineRanges(start, end);
         search.examineRanges(newestStart, groupCount);
         List<RowGroup> files = search.listBestFiles();

@@ -1,8 +1,6 @@
 package io.livemirror.workload.generator;
 
 import io.livemirror.workload.model.Hashing;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * The states of one table's live rows in one source, at 8 bytes per row, with constant-time random selection.
@@ -86,11 +84,11 @@ final class RowPool {
     }
 
     int getRowCount() {
-return olderRowCount + getRecentRowCount();
-}
+        return olderRowCount + getRecentRowCount();
+    }
 
-/** Returns the slot of the row with {@code rowIndex}, which is below {@link #getRowCount}. */
-int findSlot(int rowIndex) {
-return rowIndex < olderRowCount ? rowIndex - olderRowCount : ringStart + rowIndex - olderRowCount;
-}
+    /** Returns the slot of the row with {@code rowIndex}, which is below {@link #getRowCount}. */
+    int findSlot(int rowIndex) {
+        return rowIndex < olderRowCount ? rowIndex - olderRowCount : ringStart + rowIndex - olderRowCount;
+    }
 }

@@ -1,9 +1,5 @@
 package io.livemirror.workload.generator;
 
-import org.agrona.collections.MutableLong;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import java.util.List;
 import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Hashing;
 import io.livemirror.workload.model.HubLoads;
@@ -13,10 +9,13 @@ import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.WeightedChoice;
 import io.livemirror.workload.model.Workload;
 import java.util.Arrays;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.agrona.collections.MutableLong;
 
 /**
  * Generates one source's change log: a preload in the hour before the workload's epoch, then transactions with Poisson
@@ -39,7 +38,7 @@ public final class SourceGenerator {
     private static final WeightedChoice SIZE_CHOICE = new WeightedChoice(12, 16, 18, 16, 15, 11, 8, 5, 4, 3, 2, 1, 1);
 
     /** The rows of a table are visited in parallel in ranges of this size. */
-private static final int RANGE_ROW_COUNT = 1 << 21;
+    private static final int RANGE_ROW_COUNT = 1 << 21;
 
     private final Workload workload;
     private final int sourceIndex;
@@ -170,43 +169,49 @@ private static final int RANGE_ROW_COUNT = 1 << 21;
             return;
         }
         GeneratedTable state = getTableState(table);
-visitRows(state, 0, state.getPool().getRowCount(), consumer);
-}
+        visitRows(state, 0, state.getPool().getRowCount(), consumer);
+    }
 
-/** Adds each live row of {@code table} to one of the returned accumulators, on all cores. A row is valid only during its call. */
-public <A> List<A> accumulateRows(Table table, Supplier<A> accumulatorFactory, BiConsumer<A, long[]> adder) {
-if (table == Table.HUB_LOAD || table == Table.HUB) {
-A accumulator = accumulatorFactory.get();
-forEachRow(table, smallRow -> adder.accept(accumulator, smallRow));
-return List.of(accumulator);
-}
-GeneratedTable state = getTableState(table);
-int rowCount = state.getPool().getRowCount();
-return IntStream.range(0, Math.ceilDiv(rowCount, RANGE_ROW_COUNT)).parallel().mapToObj(rangeIndex -> {
-A accumulator = accumulatorFactory.get();
-int fromIndex = rangeIndex * RANGE_ROW_COUNT;
-int toIndex = fromIndex + Math.min(RANGE_ROW_COUNT, rowCount - fromIndex);
-visitRows(state, fromIndex, toIndex, currentRow -> adder.accept(accumulator, currentRow));
-return accumulator;
-}).toList();
-}
+    /** Adds each live row of {@code table} to one of the returned accumulators, on all cores. A row is valid only during its call. */
+    public <A> List<A> accumulateRows(Table table, Supplier<A> accumulatorFactory, BiConsumer<A, long[]> adder) {
+        if (table == Table.HUB_LOAD || table == Table.HUB) {
+            A accumulator = accumulatorFactory.get();
+            forEachRow(table, smallRow -> adder.accept(accumulator, smallRow));
+            return List.of(accumulator);
+        }
+        GeneratedTable state = getTableState(table);
+        int rowCount = state.getPool().getRowCount();
+        return IntStream.range(0, Math.ceilDiv(rowCount, RANGE_ROW_COUNT))
+                .parallel()
+                .mapToObj(rangeIndex -> {
+                    A accumulator = accumulatorFactory.get();
+                    int fromIndex = rangeIndex * RANGE_ROW_COUNT;
+                    int toIndex = fromIndex + Math.min(RANGE_ROW_COUNT, rowCount - fromIndex);
+                    visitRows(state, fromIndex, toIndex, currentRow -> adder.accept(accumulator, currentRow));
+                    return accumulator;
+                })
+                .toList();
+    }
 
-/** Sums a thread-safe {@code function} of the live rows of {@code table}, on all cores. A row is valid only during its call. */
-public long sumRows(Table table, ToLongFunction<long[]> function) {
-return accumulateRows(table, MutableLong::new, (sum, currentRow) -> sum.addAndGet(function.applyAsLong(currentRow)))
-.stream().mapToLong(MutableLong::get).sum();
-}
+    /** Sums a thread-safe {@code function} of the live rows of {@code table}, on all cores. A row is valid only during its call. */
+    public long sumRows(Table table, ToLongFunction<long[]> function) {
+        return accumulateRows(
+                        table, MutableLong::new, (sum, currentRow) -> sum.addAndGet(function.applyAsLong(currentRow)))
+                .stream()
+                .mapToLong(MutableLong::get)
+                .sum();
+    }
 
-private static void visitRows(GeneratedTable state, int fromIndex, int toIndex, Consumer<long[]> consumer) {
-RowPool pool = state.getPool();
-long[] currentRow = new long[Table.MAX_COLUMN_COUNT];
-for (int rowIndex = fromIndex; rowIndex < toIndex; rowIndex++) {
-state.getRowFunction().computeRow(pool.getState(pool.findSlot(rowIndex)), currentRow);
-consumer.accept(currentRow);
-}
-}
+    private static void visitRows(GeneratedTable state, int fromIndex, int toIndex, Consumer<long[]> consumer) {
+        RowPool pool = state.getPool();
+        long[] currentRow = new long[Table.MAX_COLUMN_COUNT];
+        for (int rowIndex = fromIndex; rowIndex < toIndex; rowIndex++) {
+            state.getRowFunction().computeRow(pool.getState(pool.findSlot(rowIndex)), currentRow);
+            consumer.accept(currentRow);
+        }
+    }
 
-private void generatePreloadTransaction() {
+    private void generatePreloadTransaction() {
         if (sequence <= insertTransactionCount) {
             insertPreloadedRows();
         } else {

@@ -53,6 +53,7 @@ record AggregateQuery(Selection selection, List<GroupKey> keys, List<Measure> me
     @Override
     public Evaluation createEvaluation(long nowMicros) {
         return new ExpectedGroups(keys, measures)
-                .createEvaluation((source, groups) -> groups.addRows(selection, source, nowMicros, ExpectedGroups::addRow));
+                .createEvaluation(
+                        (source, groups) -> groups.addRows(selection, source, nowMicros, ExpectedGroups::addRow));
     }
 }

@@ -89,11 +89,14 @@ final class ExpectedGroups {
     }
 
     /** Adds the rows of {@code selection} with {@code adder}, which receives a private table of each thread. */
-void addRows(Selection selection, SourceGenerator source, long nowMicros, BiConsumer<ExpectedGroups, long[]> adder) {
-selection.accumulateRows(source, nowMicros, () -> new ExpectedGroups(keys, List.of(measures)), adder).forEach(this::mergeTable);
-}
+    void addRows(
+            Selection selection, SourceGenerator source, long nowMicros, BiConsumer<ExpectedGroups, long[]> adder) {
+        selection
+                .accumulateRows(source, nowMicros, () -> new ExpectedGroups(keys, List.of(measures)), adder)
+                .forEach(this::mergeTable);
+    }
 
-/** Returns an evaluation in which {@code scan} calls {@link #addRows} for each source. */
+    /** Returns an evaluation in which {@code scan} calls {@link #addRows} for each source. */
     WorkloadQuery.Evaluation createEvaluation(BiConsumer<SourceGenerator, ExpectedGroups> scan) {
         return createEvaluation(scan, ExpectedGroups::formatRows);
     }

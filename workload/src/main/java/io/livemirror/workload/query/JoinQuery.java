@@ -40,9 +40,14 @@ record JoinQuery(Selection orders, Selection parcels) implements WorkloadQuery {
         return new ExpectedGroups(KEYS, List.of(Measure.ofSum(ParcelRows.WEIGHT_KG)))
                 .createEvaluation((source, groups) -> {
                     Long2LongHashMap channelByOrderId = new Long2LongHashMap(Column.NULL);
-                    orders.accumulateRows(source, nowMicros, () -> new Long2LongHashMap(Column.NULL),
-(channels, order) -> channels.put(order[OrderRows.ORDER_ID.index()], order[OrderRows.CHANNEL.index()])).forEach(channelByOrderId::putAll);
-groups.addRows(parcels, source, nowMicros, (threadGroups, parcel) -> {
+                    orders.accumulateRows(
+                                    source,
+                                    nowMicros,
+                                    () -> new Long2LongHashMap(Column.NULL),
+                                    (channels, order) -> channels.put(
+                                            order[OrderRows.ORDER_ID.index()], order[OrderRows.CHANNEL.index()]))
+                            .forEach(channelByOrderId::putAll);
+                    groups.addRows(parcels, source, nowMicros, (threadGroups, parcel) -> {
                         long channel = channelByOrderId.get(parcel[ParcelRows.ORDER_ID.index()]);
                         if (channel != Column.NULL) {
                             threadGroups.addRow(channel, parcel);

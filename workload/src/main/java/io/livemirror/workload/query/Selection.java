@@ -1,14 +1,13 @@
 package io.livemirror.workload.query;
 
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.model.Column;
 import io.livemirror.workload.model.RowDefinition;
 import io.livemirror.workload.model.Table;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -29,23 +28,27 @@ record Selection(Table table, List<Filter> filters) {
     }
 
     /** Like {@link SourceGenerator#accumulateRows}, for the selected rows. */
-<A> List<A> accumulateRows(SourceGenerator source, long nowMicros, Supplier<A> accumulatorFactory, BiConsumer<A, long[]> adder) {
-Filter[] allFilters = filters.toArray(Filter[]::new);
-return source.accumulateRows(table, accumulatorFactory, (accumulator, row) -> {
-for (Filter filter : allFilters) {
-if (!filter.acceptsValue(row[filter.column().index()] - (filter.relativeToNow() ? nowMicros : 0))) {
-return;
-}
-}
-adder.accept(accumulator, row);
-});
-}
+    <A> List<A> accumulateRows(
+            SourceGenerator source, long nowMicros, Supplier<A> accumulatorFactory, BiConsumer<A, long[]> adder) {
+        Filter[] allFilters = filters.toArray(Filter[]::new);
+        return source.accumulateRows(table, accumulatorFactory, (accumulator, row) -> {
+            for (Filter filter : allFilters) {
+                if (!filter.acceptsValue(row[filter.column().index()] - (filter.relativeToNow() ? nowMicros : 0))) {
+                    return;
+                }
+            }
+            adder.accept(accumulator, row);
+        });
+    }
 
-/** {@code mapper} must be thread-safe. */
-long[] mapRows(SourceGenerator source, long nowMicros, ToLongFunction<long[]> mapper) {
-return accumulateRows(source, nowMicros, LongStream::builder, (results, row) -> results.add(mapper.applyAsLong(row)))
-.stream().flatMapToLong(LongStream.Builder::build).toArray();
-}
+    /** {@code mapper} must be thread-safe. */
+    long[] mapRows(SourceGenerator source, long nowMicros, ToLongFunction<long[]> mapper) {
+        return accumulateRows(
+                        source, nowMicros, LongStream::builder, (results, row) -> results.add(mapper.applyAsLong(row)))
+                .stream()
+                .flatMapToLong(LongStream.Builder::build)
+                .toArray();
+    }
 
     /** Returns whether {@link #countCandidates} is the exact number of selected rows. */
     boolean isCountedExactly() {

@@ -71,14 +71,17 @@ record TopRowsQuery(Selection selection, List<Column> columns) implements Worklo
         return new Evaluation() {
             @Override
             public void addSource(SourceGenerator source) {
-                selection.accumulateRows(source, nowMicros, () -> new PriorityQueue<>(rowOrder.reversed()), (topRows, row) -> {
-                    if (topRows.size() < LIMIT) {
-                        topRows.add(row.clone());
-                    } else if (rowOrder.compare(row, topRows.element()) < 0) {
-                        topRows.remove();
-                        topRows.add(row.clone());
-                    }
-                }).forEach(candidates::addAll);
+                selection
+                        .accumulateRows(
+                                source, nowMicros, () -> new PriorityQueue<>(rowOrder.reversed()), (topRows, row) -> {
+                                    if (topRows.size() < LIMIT) {
+                                        topRows.add(row.clone());
+                                    } else if (rowOrder.compare(row, topRows.element()) < 0) {
+                                        topRows.remove();
+                                        topRows.add(row.clone());
+                                    }
+                                })
+                        .forEach(candidates::addAll);
             }
 
             @Override
