@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres;
 
+import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.TableQueries;
 import io.livemirror.connector.runtime.compare.ComparedTable;
@@ -21,8 +22,7 @@ public record ComparedPostgresTable(SourceConnection connection, PublishedTable 
 
     @Override
     public void beginSnapshot() throws SQLException {
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lc_monetary TO DEFAULT; LOCK "
-                + TableQueries.formatRelation(table) + " IN ACCESS SHARE MODE");
+        TableLocks.beginRead(connection, table, "SET LOCAL lc_monetary TO DEFAULT");
     }
 
     @Override

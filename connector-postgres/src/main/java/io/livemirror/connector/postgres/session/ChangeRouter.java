@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.decode.MessageFields;
 import io.livemirror.connector.postgres.session.StreamedRelation.Target;
 import io.livemirror.connector.postgres.source.KeyOrder;
@@ -281,7 +282,7 @@ final class ChangeRouter {
     private SourceConnection getEvaluationConnection() throws SQLException {
         if (evaluationConnection == null) {
             evaluationConnection = scope.addResource(context.connections().connect(SourceServer.Purpose.CONTROL));
-            evaluationConnection.execute("SET lock_timeout = '1s'");
+            evaluationConnection.execute(TableLocks.formatTimeout(100, false));
         }
         return evaluationConnection;
     }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.source.CopyStream;
@@ -122,8 +123,7 @@ final class CopyReader implements TableReader {
     @Override
     public LongPredicate beginSnapshot() throws SQLException {
         // The lock precedes the snapshot, because a table that is rewritten after a snapshot is empty for it.
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK " + TableQueries.formatRelation(table)
-                + " IN ACCESS SHARE MODE");
+        TableLocks.beginRead(connection, table, "");
         LongPredicate snapshot = readVisibleTransactions();
         if (!Publication.hasTable(connection, publicationName, table)) {
             throw new LivemirrorException(
@@ -170,7 +170,7 @@ final class CopyReader implements TableReader {
         loadConnection.startWatchdog().guardConnection(helper);
         // The server cannot see that the first connection waits for this one, so DDL that queued between their locks
         // would block all three forever.
-        helper.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '" + snapshotName
+        TableLocks.beginRead(helper, table, "SET TRANSACTION SNAPSHOT '" + snapshotName
                 + "'; SET LOCAL lock_timeout = '10s'");
         return new SplitReader() {
             @Override

@@ -1,5 +1,7 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.source.TableLocks;
+import java.util.concurrent.TimeUnit;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.source.CopyStream;
 import io.livemirror.connector.postgres.source.EvaluationChecker;
@@ -78,7 +80,7 @@ final class GeneratedColumns {
              FROM pg_attribute a JOIN pg_attribute s ON s.attrelid = 'information_schema.routines'::regclass AND s.attnum = a.attnum
              WHERE a.attrelid = f.adrelid AND strpos(f.adbin::text, ':varattno ' || a.attnum || ' ') > 0)""");
 
-    private static final String LOCK_NOT_AVAILABLE = "55P03";
+    private static final long MAX_LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_ROWS_LENGTH = 16 << 20;
 
     /** An Insert or Update message of transaction {@code xid}, positioned after the relation's OID. */
@@ -127,23 +129,18 @@ final class GeneratedColumns {
     List<ByteBuffer> appendValues(
             List<Change> changes, UnchangedValues.RowReader reader, SourceConnection connection, XidWaiter waiter)
             throws SQLException, InterruptedException {
-        if (!columns.isEmpty() && !readsOutputs) {
-            return evaluateBatch(changes, reader, connection, waiter, false);
-        }
-        // All tables of the source wait with this one, so the full timeout applies only if no evaluation can replace
-        // the read.
-        String lockTimeout = connection.queryScript("SHOW lock_timeout; SET lock_timeout = '100ms'");
-        try {
-            return evaluateBatch(changes, reader, connection, waiter, false);
-        } catch (SQLException exception) {
-            if (!LOCK_NOT_AVAILABLE.equals(exception.getSQLState())) {
-                throw exception;
-            }
-        } finally {
-            connection.execute("SET lock_timeout = " + SourceConnection.quoteLiteral(lockTimeout));
-        }
-        List<ByteBuffer> bodies = evaluateWithoutLock(changes, reader, connection, waiter);
-        return bodies != null ? bodies : evaluateBatch(changes, reader, connection, waiter, false);
+        long deadlineNanos = 0;
+for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+ try { return evaluateBatch(changes, reader, connection, waiter, false); } catch (SQLException exception) {
+  if (!TableLocks.isLockTimeout(exception) || (!isFirstAttempt && System.nanoTime() - deadlineNanos > 0)) { throw exception; }
+ }
+ if (isFirstAttempt) {
+ // All tables of the source wait with this one, so it retries only if no evaluation can replace the read.
+ List<ByteBuffer> bodies = evaluateWithoutLock(changes, reader, connection, waiter);
+ if (bodies != null) { return bodies; }
+ deadlineNanos = System.nanoTime() + MAX_LOCK_WAIT_NANOS;
+ }
+}
     }
 
     /** Treats each row version as superseded. Returns null if no output is read from the table, or only the table has its value. */
@@ -246,7 +243,7 @@ final class GeneratedColumns {
             List<ByteBuffer> bodies = readValues(query, changes, unchangedOutputs, connection);
             return !hasLaterValues && EvaluationChecker.isIndependentOfSettings(connection, query) ? bodies : null;
         } catch (SQLException exception) {
-            if (!isTableLocked && LOCK_NOT_AVAILABLE.equals(exception.getSQLState())) {
+            if (!isTableLocked && TableLocks.isLockTimeout(exception)) {
                 throw exception;
             }
             // An undefined name needs the writer's search path. A lost connection fails the next statement.

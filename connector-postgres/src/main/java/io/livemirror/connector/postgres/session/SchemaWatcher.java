@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.source.ColumnHistory;
 import io.livemirror.connector.postgres.source.DdlLocks;
 import io.livemirror.connector.postgres.source.EnumLabels;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SchemaWatcher {
     private static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final String LOCK_NOT_AVAILABLE = "55P03";
+    
     private static final int MAX_DEFERRED_READING_COUNT = 16;
 
     private final PostgresContext context;
@@ -402,7 +403,7 @@ final class SchemaWatcher {
                     }
                 }
             } catch (SQLException exception) {
-                if (!LOCK_NOT_AVAILABLE.equals(exception.getSQLState())) {
+                if (!TableLocks.isLockTimeout(exception)) {
                     throw exception;
                 }
             }

@@ -37,7 +37,7 @@ public final class ObjectNames {
                         });
             }
         }
-        connection.execute("BEGIN; SET LOCAL statement_timeout = '2s'; SET LOCAL lock_timeout = '100ms'");
+        connection.execute("BEGIN; SET LOCAL statement_timeout = '2s'; " + TableLocks.formatTimeout(100, true));
         try {
             return Boolean.parseBoolean(connection.queryText("SELECT EXISTS (SELECT FROM %s WHERE %s)::text"
                     .formatted(TableQueries.formatRelation(table), conditions)));

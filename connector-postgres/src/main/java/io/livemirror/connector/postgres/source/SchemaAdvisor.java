@@ -46,7 +46,7 @@ public record SchemaAdvisor(SourceConnection connection, List<PublishedTable> ta
     /** Returns, by table name, a checksum of the first rows in key order of each table that has rows. */
     public Map<String, String> sampleTables() throws SQLException {
         Map<String, String> checksums = new HashMap<>();
-        connection.execute("SET statement_timeout = '2s'");
+        connection.execute("SET statement_timeout = '2s'; " + TableLocks.formatTimeout(2000, false));
         for (PublishedTable table : tables) {
             if (table.keyProblem() == null) {
                 String keys = table.keyNames().stream()
