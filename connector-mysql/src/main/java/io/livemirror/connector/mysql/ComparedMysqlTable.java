@@ -19,7 +19,8 @@ import java.util.StringJoiner;
 import java.util.function.Consumer;
 
 /** Reads a table for {@code source compare}, and prints its values in the mirror's types. */
-record ComparedMysqlTable(MysqlConnection connection, String databaseName, MysqlTable table) implements ComparedTable {
+public record ComparedMysqlTable(MysqlConnection connection, String databaseName, MysqlTable table)
+        implements ComparedTable {
     @Override
     public String readClock() throws SQLException {
         return connection.queryText("SELECT NOW(6)") + "+00";

@@ -1,7 +1,7 @@
 package io.livemirror.connector.postgres;
 
-import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.source.TableQueries;
 import io.livemirror.connector.runtime.compare.ComparedTable;
 import io.livemirror.connector.runtime.compare.TableComparer;

@@ -12,12 +12,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code livemirror bench-postgres}. */
+/** {@code livemirror bench-sources}. */
 @Command(
-        name = "bench-postgres",
+        name = "bench-sources",
+        aliases = "bench-postgres",
         description =
-                "Writes to PostgreSQL servers at a fixed rate, mirrors them, measures the lag, and checks every answer.")
-public final class BenchPostgresCommand extends MeasurementCommand {
+                "Writes to PostgreSQL or MySQL servers at a fixed rate, mirrors them, measures the lag, and checks every answer.")
+public final class BenchSourcesCommand extends MeasurementCommand {
     private static final int MAX_DEFAULT_MEMORY_GIBIBYTES = 8;
 
     @Option(
@@ -26,7 +27,7 @@ public final class BenchPostgresCommand extends MeasurementCommand {
             split = ",",
             paramLabel = "URL",
             description =
-                    "One database on each server. The benchmark creates and removes the schema livemirror_bench in it.")
+                    "One database on each server. The benchmark creates and removes the schema livemirror_bench in it. A MySQL URL must name that database.")
     List<String> urls = new ArrayList<>();
 
     @Option(names = "--rate", paramLabel = "N", description = "The changes per second on each shard.")
@@ -50,6 +51,9 @@ public final class BenchPostgresCommand extends MeasurementCommand {
                 rate > 0 && rowCount >= 0 && dashboardCount >= 0,
                 "--rate must be positive, and --rows and --dashboards not negative");
         WorkloadOptions.checkOption(durations.duration.toSeconds() >= 1, "--duration must be at least 1s");
+        WorkloadOptions.checkOption(
+                urls.stream().map(ShardBenchmark::isMysqlUrl).distinct().count() == 1,
+                "--shards must be all PostgreSQL or all MySQL URLs");
         ShardBenchmark.Settings settings =
                 new ShardBenchmark.Settings(urls, rate, rowCount, dashboardCount, durations.warmUp, durations.duration);
         ClusterEndpoints existingCluster = findExistingCluster();

@@ -21,11 +21,11 @@ final class MirrorClients {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final String PROBE_QUERY = """
             SELECT _source, number, written_at <= snapshot_timestamp(), (extract(epoch FROM snapshot_timestamp()) * 1000000)::int8
-            FROM livemirror_bench.marker""";
+            FROM {schema}.marker""";
     private static final String DASHBOARD_QUERY = """
             SELECT p.parcel_count = h.parcel_count AND p.weight_kg = h.weight_kg
-            FROM (SELECT count(*) AS parcel_count, sum(weight_kg) AS weight_kg FROM livemirror_bench.parcel) p,
-                 (SELECT sum(parcel_count) AS parcel_count, sum(weight_kg) AS weight_kg FROM livemirror_bench.hub_load) h""";
+            FROM (SELECT count(*) AS parcel_count, sum(weight_kg) AS weight_kg FROM {schema}.parcel) p,
+                 (SELECT sum(parcel_count) AS parcel_count, sum(weight_kg) AS weight_kg FROM {schema}.hub_load) h""";
 
     /** A probe's lag or a dashboard's latency, which is infinite if the query failed. */
     record Sample(long scheduledMicros, double millis) {}
@@ -41,10 +41,14 @@ final class MirrorClients {
     final Set<String> errors = ConcurrentHashMap.newKeySet();
 
     private final ClusterEndpoints endpoints;
+    private final String probeQuery;
+    private final String dashboardQuery;
     private final Map<String, ShardLoad> shardsByName;
 
     MirrorClients(ClusterEndpoints endpoints, List<ShardLoad> shards) {
         this.endpoints = endpoints;
+        probeQuery = PROBE_QUERY.replace("{schema}", shards.getFirst().mirroredSchemaName);
+        dashboardQuery = DASHBOARD_QUERY.replace("{schema}", shards.getFirst().mirroredSchemaName);
         shardsByName = shards.stream().collect(Collectors.toMap(shard -> shard.sourceName, shard -> shard));
     }
 
@@ -74,7 +78,7 @@ final class MirrorClients {
         long sentMicros = Math.max(scheduledMicros, Timestamps.getCurrentMicros());
         long snapshotMicros = 0;
         int rightCount = 0;
-        try (PreparedStatement statement = connection.prepareStatement(PROBE_QUERY);
+        try (PreparedStatement statement = connection.prepareStatement(probeQuery);
                 ResultSet rows = statement.executeQuery()) {
             while (rows.next()) {
                 snapshotMicros = rows.getLong(4);
@@ -87,7 +91,7 @@ final class MirrorClients {
     }
 
     long measureDashboard(Connection connection, long scheduledMicros) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement(DASHBOARD_QUERY);
+        try (PreparedStatement statement = connection.prepareStatement(dashboardQuery);
                 ResultSet rows = statement.executeQuery()) {
             countAnswer(rows.next() && rows.getBoolean(1));
         }

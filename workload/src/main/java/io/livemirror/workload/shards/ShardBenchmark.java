@@ -9,6 +9,7 @@ import io.livemirror.workload.shards.MirrorClients.Sample;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 
 /** Mirrors PostgreSQL servers under a fixed change rate, and measures the lag and the mirror's CPU time. */
@@ -45,6 +47,7 @@ public final class ShardBenchmark {
     private final ClusterEndpoints endpoints;
     private final PrintStream progress;
     private final List<ShardLoad> shards = new ArrayList<>();
+    private final List<String> createdTableNames = new ArrayList<>();
     private final Report report = new Report();
     private final ExecutorService executor =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
@@ -53,6 +56,10 @@ public final class ShardBenchmark {
         this.settings = settings;
         this.endpoints = endpoints;
         this.progress = progress;
+    }
+
+    public static boolean isMysqlUrl(String url) {
+        return url.startsWith("mysql:");
     }
 
     public Report runBenchmark() throws SQLException, IOException, InterruptedException {
@@ -69,6 +76,9 @@ public final class ShardBenchmark {
                 for (ShardLoad shard : shards) {
                     statement.execute("DROP SOURCE IF EXISTS " + shard.sourceName);
                 }
+                for (String name : createdTableNames) {
+                    statement.execute("DROP TABLE IF EXISTS " + name);
+                }
                 statement.execute("DROP SCHEMA IF EXISTS " + ShardLoad.NAME + " CASCADE");
             } finally {
                 CloseHelper.closeAll(shards);
@@ -79,7 +89,8 @@ public final class ShardBenchmark {
     private void prepareShards() throws SQLException, IOException, InterruptedException {
         List<Future<Long>> preloads = new ArrayList<>();
         for (String url : settings.urls) {
-            ShardLoad shard = new ShardLoad("shard_%02d".formatted(shards.size() + 1), url);
+            String name = "shard_%02d".formatted(shards.size() + 1);
+            ShardLoad shard = isMysqlUrl(url) ? new MysqlLoad(name, url) : new PostgresLoad(name, url);
             shards.add(shard);
             preloads.add(executor.submit(() -> {
                 shard.preloadRows(settings.rowCount);
@@ -95,23 +106,35 @@ public final class ShardBenchmark {
                 offsetMicros);
         try (Connection connection = endpoints.openConnection(0, SETUP_TIMEOUT);
                 Statement statement = connection.createStatement()) {
+            List<String> names = Stream.of("hub_load", "marker", "parcel", "scan_event")
+                    .map(name -> shards.getFirst().mirroredSchemaName + "." + name)
+                    .toList();
+            for (String name : names) {
+                try (ResultSet rows =
+                        statement.executeQuery("SELECT 1 WHERE to_regclass('" + name + "') IS NOT NULL")) {
+                    if (rows.next()) {
+                        throw new SQLException(
+                                "the benchmark creates and drops table " + name + ", which the cluster already has");
+                    }
+                }
+            }
+            createdTableNames.addAll(names);
             for (int index = 0; index < shards.size(); index++) {
-                statement.execute("CREATE SOURCE %s FROM POSTGRES '%s' PUBLICATION '%s'"
+                String urlLiteral = "'" + settings.urls.get(index).replace("'", "''") + "'";
+                statement.execute("CREATE SOURCE %s FROM %s"
                         .formatted(
-                                shards.get(index).sourceName,
-                                settings.urls.get(index).replace("'", "''"),
-                                ShardLoad.NAME));
+                                shards.get(index).sourceName, shards.get(index).formatOrigin(urlLiteral)));
             }
             waitForLoads(statement);
         }
     }
 
-    private static void waitForLoads(Statement statement) throws SQLException, InterruptedException {
+    private void waitForLoads(Statement statement) throws SQLException, InterruptedException {
         long deadlineNanos = System.nanoTime() + SETUP_TIMEOUT.toNanos();
-        for (String table : List.of("hub_load", "marker", "parcel", "scan_event")) {
+        for (String table : createdTableNames) {
             while (true) {
                 try {
-                    statement.execute("SELECT count(*) FROM " + ShardLoad.NAME + "." + table);
+                    statement.execute("SELECT count(*) FROM " + table);
                     break;
                 } catch (SQLException exception) {
                     if (!"55000".equals(exception.getSQLState()) || System.nanoTime() - deadlineNanos > 0) {
@@ -132,7 +155,7 @@ public final class ShardBenchmark {
                 shards.size(), Instant.ofEpochMilli(measuredMicros / 1000));
         List<Future<Long>> writers = new ArrayList<>();
         for (ShardLoad shard : shards) {
-            IntStream.range(0, ShardLoad.WRITER_COUNT)
+            IntStream.range(0, shard.writerCount)
                     .forEach(writer -> writers.add(executor.submit(() ->
                             shard.writeChanges(writer, settings.rowCount, settings.rate, startMicros, endMicros))));
             writers.add(executor.submit(() -> {

@@ -96,6 +96,14 @@ public final class MysqlConnection implements AutoCloseable {
         return "_utf8mb4 x'" + HexFormat.of().formatHex(text.getBytes(UTF_8)) + "'";
     }
 
+    public void disableReadTimeout() throws SQLException {
+        try {
+            socket.setSoTimeout(0);
+        } catch (IOException exception) {
+            throw convertFailure(exception);
+        }
+    }
+
     public void execute(String sql) throws SQLException {
         streamRows(sql, _ -> {});
     }

@@ -1,11 +1,11 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.decode.MessageFields;
 import io.livemirror.connector.postgres.session.StreamedRelation.Target;
 import io.livemirror.connector.postgres.source.KeyOrder;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.runtime.schema.MemberConditions;
 import io.livemirror.connector.runtime.session.ChangeApplier;
 import io.livemirror.connector.runtime.session.FollowedTable;

@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.decode.RowConverter;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.source.CopyStream;
@@ -10,6 +9,7 @@ import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.SourceServer;
+import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.source.TableQueries;
 import io.livemirror.connector.postgres.source.XidSnapshot;
 import io.livemirror.connector.runtime.read.KeyRange;
@@ -170,8 +170,8 @@ final class CopyReader implements TableReader {
         loadConnection.startWatchdog().guardConnection(helper);
         // The server cannot see that the first connection waits for this one, so DDL that queued between their locks
         // would block all three forever.
-        TableLocks.beginRead(helper, table, "SET TRANSACTION SNAPSHOT '" + snapshotName
-                + "'; SET LOCAL lock_timeout = '10s'");
+        TableLocks.beginRead(
+                helper, table, "SET TRANSACTION SNAPSHOT '" + snapshotName + "'; SET LOCAL lock_timeout = '10s'");
         return new SplitReader() {
             @Override
             public void readSplit(long splitIndex, RowConsumer consumer)

@@ -1,12 +1,11 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.source.TableLocks;
-import java.util.concurrent.TimeUnit;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.source.CopyStream;
 import io.livemirror.connector.postgres.source.EvaluationChecker;
 import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.source.TableQueries;
 import io.livemirror.connector.runtime.schema.TableMapping.Layout;
 import io.livemirror.connector.runtime.table.NameVersions;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -130,17 +130,25 @@ final class GeneratedColumns {
             List<Change> changes, UnchangedValues.RowReader reader, SourceConnection connection, XidWaiter waiter)
             throws SQLException, InterruptedException {
         long deadlineNanos = 0;
-for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
- try { return evaluateBatch(changes, reader, connection, waiter, false); } catch (SQLException exception) {
-  if (!TableLocks.isLockTimeout(exception) || (!isFirstAttempt && System.nanoTime() - deadlineNanos > 0)) { throw exception; }
- }
- if (isFirstAttempt) {
- // All tables of the source wait with this one, so it retries only if no evaluation can replace the read.
- List<ByteBuffer> bodies = evaluateWithoutLock(changes, reader, connection, waiter);
- if (bodies != null) { return bodies; }
- deadlineNanos = System.nanoTime() + MAX_LOCK_WAIT_NANOS;
- }
-}
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+            try {
+                return evaluateBatch(changes, reader, connection, waiter, false);
+            } catch (SQLException exception) {
+                if (!TableLocks.isLockTimeout(exception)
+                        || (!isFirstAttempt && System.nanoTime() - deadlineNanos > 0)) {
+                    throw exception;
+                }
+            }
+            if (isFirstAttempt) {
+                // All tables of the source wait with this one, so it retries only if no evaluation can replace the
+                // read.
+                List<ByteBuffer> bodies = evaluateWithoutLock(changes, reader, connection, waiter);
+                if (bodies != null) {
+                    return bodies;
+                }
+                deadlineNanos = System.nanoTime() + MAX_LOCK_WAIT_NANOS;
+            }
+        }
     }
 
     /** Treats each row version as superseded. Returns null if no output is read from the table, or only the table has its value. */

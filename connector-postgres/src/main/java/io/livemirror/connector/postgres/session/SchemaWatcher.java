@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.source.ColumnHistory;
 import io.livemirror.connector.postgres.source.DdlLocks;
 import io.livemirror.connector.postgres.source.EnumLabels;
@@ -9,6 +8,7 @@ import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
 import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.source.TransientMemberDetector;
 import io.livemirror.connector.postgres.source.XidSnapshot;
 import io.livemirror.connector.runtime.schema.MemberSizes;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SchemaWatcher {
     private static final long VISIBILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    
+
     private static final int MAX_DEFERRED_READING_COUNT = 16;
 
     private final PostgresContext context;

@@ -1,9 +1,10 @@
 package io.livemirror.connector.postgres.source;
 
 import io.livemirror.connector.runtime.table.PublishedTable;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
 import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
 /**
  * Keeps the application's DDL from being the victim of a deadlock with a read. The server cancels a session that is in a cycle when its
  * wait reaches deadlock_timeout, so a read waits long only for its first lock (journal/bugs/load-deadlocks-with-ddl.md).
@@ -28,14 +29,21 @@ public final class TableLocks {
     /** Begins a read-only transaction, runs {@code setup} in it, and locks {@code table} and its members before it takes a snapshot. */
     public static void beginRead(SourceConnection connection, PublishedTable table, String setup) throws SQLException {
         // The timeout is for the indexes and TOAST tables, which LOCK omits.
-        String script = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; %s; LOCK ONLY %s IN ACCESS SHARE MODE; LOCK %s IN ACCESS SHARE MODE NOWAIT; %s"
-                .formatted(setup, table.formatName(), TableQueries.formatRelation(table), formatTimeout(10_000, true));
+        String script =
+                "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; %s; LOCK ONLY %s IN ACCESS SHARE MODE; LOCK %s IN ACCESS SHARE MODE NOWAIT; %s"
+                        .formatted(
+                                setup,
+                                table.formatName(),
+                                TableQueries.formatRelation(table),
+                                formatTimeout(10_000, true));
         for (long delayNanos = FIRST_RETRY_NANOS; ; delayNanos = Math.min(2 * delayNanos, MAX_RETRY_NANOS)) {
             try {
                 connection.execute(script);
                 return;
             } catch (SQLException exception) {
-                if (!isLockTimeout(exception)) { throw exception; }
+                if (!isLockTimeout(exception)) {
+                    throw exception;
+                }
                 connection.execute("ROLLBACK");
                 LockSupport.parkNanos(delayNanos);
             }
