@@ -94,6 +94,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [DDL in transactions](decisions/transactional-ddl.md)
 - [Trino connector](decisions/trino-connector.md)
 - [Visibility: a current bitmap and an undo chain](decisions/visibility.md)
+- [Lag on 100 nodes, and zones](decisions/hundred-nodes.md)
 - [Name lookups, proxies and slow starts](decisions/real-networks.md)
 - [Watermark traffic and short queries](decisions/watermark-traffic.md)
 - [Workload generator and oracle](decisions/workload-generator.md)

@@ -5,11 +5,11 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Chooses the nodes of a new source. While the loads allow, they are consecutive on the ring of node ids (chained
+ * Chooses the nodes of a new source. While the loads allow, they are consecutive on the {@link NodeRing} (chained
  * declustering). A node then exchanges log messages with four peers, so more of them share a packet, and a slow node's reads
  * can shift along the ring instead of doubling one partner's.
  */
@@ -18,10 +18,14 @@ public final class InitialPlacement {
 
     /** The first member leads and the first few serve, so each is the node with the fewest sources in that role. */
     public static Placement choose(Catalog catalog) {
-        List<Integer> candidates = new ArrayList<>(catalog.nodes().values().stream()
-                .filter(node -> !node.draining())
-                .map(NodeDefinition::id)
-                .toList());
+        List<Integer> ringIds =
+                NodeRing.sortNodes(catalog.nodes().values().stream()
+                                .filter(node -> !node.draining())
+                                .toList())
+                        .stream()
+                        .map(NodeDefinition::id)
+                        .toList();
+        List<Integer> candidates = new ArrayList<>(ringIds);
         if (candidates.isEmpty()) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "no node can hold a source: all nodes are draining");
@@ -32,7 +36,7 @@ public final class InitialPlacement {
             while (members.size() < loads.getTargetCount(role) && !candidates.isEmpty()) {
                 Integer member = Collections.min(candidates, loads.compareSuitability(role, members));
                 if (!members.isEmpty()) {
-                    member = findSuccessor(candidates, members, member, role, loads);
+                    member = findSuccessor(ringIds, members, member, role, loads);
                 }
                 members.add(member);
                 candidates.remove(/* element */ member);
@@ -44,14 +48,16 @@ public final class InitialPlacement {
 
     /** Returns the first candidate after the last member that is about as suitable as {@code bestId}. */
     private static int findSuccessor(
-            List<Integer> candidates, List<Integer> members, int bestId, Role role, PlacementLoads loads) {
+            List<Integer> ringIds, List<Integer> members, int bestId, Role role, PlacementLoads loads) {
         // Once every node has led a source, the ring has evened out this difference.
         double maxLoad = loads.getLoad(bestId, role) + members.size();
-        return candidates.stream()
-                .filter(nodeId -> loads.countZonePeers(nodeId, members) == loads.countZonePeers(bestId, members)
+        int lastIndex = ringIds.indexOf(members.getLast());
+        return IntStream.range(1, ringIds.size())
+                .map(offset -> ringIds.get((lastIndex + offset) % ringIds.size()))
+                .filter(nodeId -> !members.contains(nodeId)
+                        && loads.countZonePeers(nodeId, members) == loads.countZonePeers(bestId, members)
                         && loads.getLoad(nodeId, role) <= maxLoad)
-                .min(Comparator.<Integer, Boolean>comparing(nodeId -> nodeId < members.getLast())
-                        .thenComparingInt(nodeId -> nodeId))
+                .findFirst()
                 .orElseThrow();
     }
 }

@@ -77,6 +77,10 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
         return Arrays.copyOf(target.array(), target.position());
     }
 
+    static long decodeWallMicros(byte[] content) {
+        return ByteBuffer.wrap(content).getLong();
+    }
+
     static NodeState decode(byte[] content, Map<Integer, String> errorsBySourceId) {
         ByteBuffer source = ByteBuffer.wrap(content);
         NodeState state =

@@ -1,26 +1,37 @@
 package io.livemirror.cluster.source.watermark;
 
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.cluster.source.watermark.ReportGroups.Group;
+import io.livemirror.cluster.source.watermark.ReportSchedule.Trigger;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
- * The nodes with which one node exchanges reports. In a small cluster that is all of them. A larger one has about the
- * square root of its node count in groups, each with two aggregators. A member talks only to those, and an aggregator also
- * to one aggregator of each other group. So two paths with no node in common connect any two members.
+ * The nodes with which one node exchanges reports. In a small cluster those are all that can hold replicas. A larger one has
+ * {@link ReportGroups}. A member talks only to its group's two aggregators, and an aggregator also to those of its
+ * <em>plane</em>, which has one of each group. So two paths with no node in common connect any two members.
  *
- * @param scopes says, by neighbor, whose reports this node sends to it
- * @param groupIds the nodes of this node's group
- * @param maxNeighborCount that of the busiest node
+ * @param groupIds the nodes whose reports {@link Scope#GROUP} includes
+ * @param maxNeighborCount that of the busiest node, without gateway-only nodes
+ * @param planeIndex this node's plane if it is an aggregator, or {@link #NO_PLANE}
+ * @param awaitedIds the neighbors that send to this aggregator in each tick of its plane
+ * @param backupIds the next group's aggregators, which a member asks while its own are silent
  */
-record ReportTopology(SortedMap<Integer, Scope> scopes, Set<Integer> groupIds, int maxNeighborCount) {
+record ReportTopology(
+        Map<Integer, Link> links,
+        Set<Integer> groupIds,
+        int maxNeighborCount,
+        int planeIndex,
+        Set<Integer> awaitedIds,
+        List<Integer> backupIds) {
+    static final int NO_PLANE = -1;
+
     /** Up to this size, an aggregator would have as many neighbors as each node has without any. */
     private static final int MAX_DIRECT_NODE_COUNT = 6;
-
-    private static final int MAX_SINGLE_GROUP_NODE_COUNT = 10;
-    private static final int AGGREGATOR_COUNT = 2;
 
     /** Whose reports a neighbor gets. */
     enum Scope {
@@ -29,30 +40,78 @@ record ReportTopology(SortedMap<Integer, Scope> scopes, Set<Integer> groupIds, i
         ALL
     }
 
-    static ReportTopology computeFor(int nodeId, List<Integer> nodeIds) {
-        SortedMap<Integer, Scope> scopes = new TreeMap<>();
-        int nodeCount = nodeIds.size();
-        if (nodeCount <= MAX_DIRECT_NODE_COUNT || !nodeIds.contains(nodeId)) {
-            nodeIds.stream().filter(id -> id != nodeId).forEach(id -> scopes.put(id, Scope.OWN));
-            return new ReportTopology(scopes, Set.of(nodeId), scopes.size());
-        }
-        int groupCount = nodeCount <= MAX_SINGLE_GROUP_NODE_COUNT ? 1 : (int) Math.sqrt(nodeCount);
-        List<List<Integer>> groups = IntStream.range(0, groupCount)
-                .mapToObj(
-                        index -> nodeIds.subList(index * nodeCount / groupCount, (index + 1) * nodeCount / groupCount))
+    /** What this node sends to a neighbor, and when. */
+    record Link(Scope scope, Trigger trigger) {
+        static final Link DIRECT = new Link(Scope.OWN, Trigger.CHANGE);
+        static final Link TO_MEMBER = new Link(Scope.ALL, Trigger.PLANE_COMPLETE);
+        static final Link TO_OTHER_GROUP = new Link(Scope.GROUP, Trigger.GROUP_COMPLETE);
+    }
+
+    static ReportTopology computeFor(int nodeId, Catalog catalog) {
+        // Until then, the topology must be that of release 0.4.0.
+        boolean hasLevel3 = catalog.features().hasLevel3();
+        List<NodeDefinition> hosts = catalog.nodes().values().stream()
+                .filter(node -> !hasLevel3 || !node.gatewayOnly())
                 .toList();
-        List<Integer> ownGroup = groups.stream()
-                .filter(group -> group.contains(nodeId))
+        List<Integer> subscriberIds = catalog.nodes().values().stream()
+                .filter(node -> hasLevel3 && node.gatewayOnly())
+                .map(NodeDefinition::id)
+                .toList();
+        if (hosts.size() <= MAX_DIRECT_NODE_COUNT || !catalog.nodes().containsKey(nodeId)) {
+            return computeDirect(nodeId, hosts, subscriberIds);
+        }
+        List<Group> groups = ReportGroups.divideNodes(hosts, subscriberIds, hasLevel3);
+        Group own = groups.stream()
+                .filter(group -> group.nodeIds().contains(nodeId))
                 .findFirst()
                 .orElseThrow();
-        int rank = ownGroup.indexOf(nodeId);
-        if (rank < AGGREGATOR_COUNT) {
-            groups.forEach(group -> scopes.put(group.get(rank), Scope.GROUP));
-            ownGroup.forEach(id -> scopes.put(id, Scope.ALL));
-            scopes.remove(nodeId);
+        int planeIndex = own.aggregatorIds().indexOf(nodeId);
+        Map<Integer, Link> links = new HashMap<>();
+        Set<Integer> awaitedIds = new HashSet<>();
+        if (subscriberIds.contains(nodeId)) {
+            own.aggregatorIds().forEach(id -> links.put(id, Link.DIRECT));
+        } else if (planeIndex == NO_PLANE) {
+            links.put(own.aggregatorIds().getFirst(), new Link(Scope.OWN, Trigger.FIRST_PLANE_TICK));
+            links.put(own.aggregatorIds().getLast(), new Link(Scope.OWN, Trigger.SECOND_PLANE_TICK));
         } else {
-            ownGroup.subList(0, AGGREGATOR_COUNT).forEach(id -> scopes.put(id, Scope.OWN));
+            groups.forEach(group -> links.put(group.aggregatorIds().get(planeIndex), Link.TO_OTHER_GROUP));
+            own.nodeIds().forEach(id -> links.put(id, Link.TO_MEMBER));
+            links.remove(nodeId);
+            awaitedIds.addAll(links.keySet());
+            awaitedIds.removeIf(
+                    id -> subscriberIds.contains(id) || own.aggregatorIds().contains(id));
         }
-        return new ReportTopology(scopes, Set.copyOf(ownGroup), Math.ceilDiv(nodeCount, groupCount) + groupCount - 2);
+        return new ReportTopology(
+                links,
+                own.nodeIds(),
+                Math.ceilDiv(hosts.size(), groups.size()) + groups.size() - 1,
+                planeIndex,
+                awaitedIds,
+                hasLevel3 && planeIndex == NO_PLANE && groups.size() > 1
+                        ? groups.get((groups.indexOf(own) + 1) % groups.size()).aggregatorIds()
+                        : List.of());
+    }
+
+    boolean isAggregator() {
+        return planeIndex != NO_PLANE;
+    }
+
+    /** Gateway-only nodes get each other's reports from the hosts. */
+    private static ReportTopology computeDirect(int nodeId, List<NodeDefinition> hosts, List<Integer> subscriberIds) {
+        Map<Integer, Link> links = new HashMap<>();
+        hosts.forEach(host -> links.put(host.id(), Link.DIRECT));
+        if (!subscriberIds.contains(nodeId)) {
+            subscriberIds.forEach(id -> links.put(id, new Link(Scope.GROUP, Trigger.CHANGE)));
+        }
+        links.remove(nodeId);
+        Set<Integer> groupIds = new HashSet<>(subscriberIds);
+        groupIds.add(nodeId);
+        return new ReportTopology(
+                links,
+                groupIds,
+                Math.max(hosts.size() - 1, subscriberIds.isEmpty() ? 0 : 1),
+                NO_PLANE,
+                Set.of(),
+                List.of());
     }
 }

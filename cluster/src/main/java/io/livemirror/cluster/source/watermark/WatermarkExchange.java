@@ -2,8 +2,11 @@ package io.livemirror.cluster.source.watermark;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogExchange;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.cluster.source.pin.ClusterPins;
+import io.livemirror.cluster.source.watermark.ReportSchedule.Trigger;
+import io.livemirror.cluster.source.watermark.ReportTopology.Link;
 import io.livemirror.log.wal.LogEntry;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
@@ -26,12 +29,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * Spreads the nodes' reports, the leases and the horizon along the {@link ReportTopology}, on the log thread.
  *
- * <p>Neighbors exchange a message every 100 ms. While a gateway has recent queries, changes are sent toward it in ticks of
- * a few milliseconds. A node whose reports do not arrive through the aggregators becomes a neighbor until they do.
+ * <p>Neighbors exchange a message every 100 ms. While a gateway has recent queries, changes are sent toward it on the
+ * {@link ReportSchedule}. A node whose reports do not arrive along the topology becomes a neighbor of all aggregators until they do.
  */
 public final class WatermarkExchange {
     private static final long ROUND_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
     private static final long RELAY_TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(400);
+    private static final long BACKUP_TIMEOUT_MICROS = RELAY_TIMEOUT_MICROS + 2 * ROUND_MICROS;
     private static final long REQUEST_MICROS = TimeUnit.SECONDS.toMicros(1);
     private static final int ROUNDS_PER_ERROR_REPORT = 5;
 
@@ -59,7 +63,8 @@ public final class WatermarkExchange {
 
     private final Deque<Observation> observations = new ArrayDeque<>();
     private Catalog catalog;
-    private ReportTopology topology = new ReportTopology(new TreeMap<>(), Set.of(), 0);
+    private ReportTopology topology;
+    private ReportSchedule schedule;
     private long horizonMicros = ControlMessage.NONE;
     private long demandEndMicros = ImmutableView.OLDEST_MICROS;
     private long peerHorizonMicros = ControlMessage.NONE;
@@ -71,6 +76,11 @@ public final class WatermarkExchange {
     private boolean wasLive;
     private boolean hasRequestedCatalog;
     private long nextRoundMicros;
+
+    /** When a neighbor of the topology last sent a message. */
+    private long linkMicros;
+
+    private long linkOrBackupMicros;
     private long nextTickMicros;
     private long changeDueMicros = Long.MAX_VALUE;
 
@@ -92,6 +102,8 @@ public final class WatermarkExchange {
         nodeId = transport.getLocalNodeId();
         horizonGraceMicros = TimeUnit.MICROSECONDS.convert(horizonGrace);
         nextTickMicros = clock.getMicros();
+        linkMicros = nextTickMicros;
+        linkOrBackupMicros = nextTickMicros;
         table = new WatermarkTable(clock, () -> logExecutor.execute(() -> {}));
         setCatalog(catalog);
         transport.register(Channel.CONTROL, new MessageReceiver() {
@@ -125,10 +137,12 @@ public final class WatermarkExchange {
 
     public void setCatalog(Catalog newCatalog) {
         catalog = newCatalog;
-        topology = ReportTopology.computeFor(nodeId, List.copyOf(catalog.nodes().keySet()));
+        topology = ReportTopology.computeFor(nodeId, catalog);
+        schedule = new ReportSchedule(getTickMicros(), topology.planeIndex());
         pins.setMemberIds(catalog.nodes().keySet());
         replicas.keySet().retainAll(catalog.sources().keySet());
         relayMicros.keySet().retainAll(catalog.nodes().keySet());
+        catalog.nodes().keySet().forEach(peerId -> relayMicros.putIfAbsent(peerId, clock.getMicros()));
         table.setCatalog(catalog, nodeId, getTickMicros());
         unpublishedReplicas.addAll(replicas.values());
         nextRoundMicros = clock.getMicros();
@@ -147,7 +161,7 @@ public final class WatermarkExchange {
     public long runCycle() {
         long nowMicros = clock.getMicros();
         if (!unpublishedReplicas.isEmpty()) {
-            table.putLocalReports(nodeId, unpublishedReplicas);
+            table.putLocalReports(nodeId, List.copyOf(unpublishedReplicas));
             unpublishedReplicas.clear();
             changeDueMicros = Math.min(changeDueMicros, nowMicros + MAX_CHANGE_DELAY_MICROS);
         }
@@ -158,21 +172,43 @@ public final class WatermarkExchange {
         }
         demandEndMicros = Math.max(demandEndMicros, table.getDemandEndMicros());
         hasNewState |= wasLive != (nowMicros <= demandEndMicros);
-        boolean isTick = nowMicros >= nextTickMicros;
-        long dueMicros = nextRoundMicros;
+        long dueMicros = Math.min(nextRoundMicros, sendDueMessages(nowMicros));
+        return table.tryApplyChanges() ? TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros) : 0;
+    }
+
+    /** Returns when the next one is due. */
+    private long sendDueMessages(long nowMicros) {
+        boolean isLive = nowMicros <= demandEndMicros;
+        boolean usesSchedule = false;
+        long additionalIntervalMicros = 0;
+        for (Neighbor neighbor : neighbors.values()) {
+            usesSchedule |= isLive && neighbor.isScheduled();
+            additionalIntervalMicros += neighbor.isAdditional && neighbor.isSubscribed ? TICK_MICROS_PER_NEIGHBOR : 0;
+        }
+        Set<Trigger> triggers =
+                usesSchedule ? schedule.pollTriggers(neighbors.values(), clock.getWallMicros(), nowMicros) : Set.of();
+        // The next hop waits for a report of this tick.
+        hasNewState |= !triggers.isEmpty();
+        long dueMicros = usesSchedule ? schedule.getDueMicros() : Long.MAX_VALUE;
+        long changeTickMicros = nextTickMicros;
         for (Map.Entry<Integer, Neighbor> entry : neighbors.entrySet()) {
-            if (!isMessageDue(entry.getValue(), nowMicros)) {
+            Neighbor neighbor = entry.getValue();
+            boolean isScheduled = isLive && neighbor.isScheduled();
+            if ((isScheduled && !triggers.contains(neighbor.link.trigger())) || !isMessageDue(neighbor, nowMicros)) {
                 continue;
             }
-            if (!isTick) {
-                dueMicros = Math.min(dueMicros, nextTickMicros);
-                break;
+            long sendMicros = Math.max(
+                    isScheduled ? nowMicros : changeTickMicros,
+                    neighbor.sentMicros + (neighbor.isAdditional ? additionalIntervalMicros : 0));
+            if (nowMicros < sendMicros) {
+                dueMicros = Math.min(dueMicros, sendMicros);
+                continue;
             }
-            nextTickMicros = nowMicros + getTickMicros();
+            nextTickMicros = isScheduled ? nextTickMicros : nowMicros + getTickMicros();
             holdOwnReports(nowMicros);
-            sendMessage(entry.getKey(), entry.getValue(), nowMicros);
+            sendMessage(entry.getKey(), neighbor, nowMicros);
         }
-        return TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros);
+        return dueMicros;
     }
 
     private long getTickMicros() {
@@ -202,25 +238,38 @@ public final class WatermarkExchange {
         }
     }
 
+    /** A member leaves a silent node to the aggregators, because requests from all nodes would keep a slow one overloaded. */
     private void updateNeighbors(long nowMicros) {
-        neighbors.values().forEach(neighbor -> {
-            neighbor.isDue = true;
-            neighbor.isNeeded = false;
-            neighbor.scope = ReportTopology.Scope.OWN;
-        });
+        boolean needsBackups = nowMicros - linkMicros > RELAY_TIMEOUT_MICROS;
+        boolean asksSilentNodes =
+                topology.backupIds().isEmpty() || nowMicros - linkOrBackupMicros > BACKUP_TIMEOUT_MICROS;
+        neighbors.values().forEach(neighbor -> neighbor.isNeeded = false);
         for (int peerId : catalog.nodes().keySet()) {
-            ReportTopology.Scope scope = topology.scopes().get(peerId);
-            boolean isSilent = peerId != nodeId
-                    && nowMicros - relayMicros.computeIfAbsent(peerId, _ -> nowMicros) > RELAY_TIMEOUT_MICROS;
-            if (scope != null || isSilent) {
-                Neighbor neighbor = neighbors.computeIfAbsent(peerId, _ -> new Neighbor());
-                neighbor.isNeeded = true;
-                neighbor.scope = Objects.requireNonNullElse(scope, ReportTopology.Scope.OWN);
+            if (topology.links().containsKey(peerId)
+                    || (needsBackups && topology.backupIds().contains(peerId))
+                    || (asksSilentNodes
+                            && peerId != nodeId
+                            && nowMicros - relayMicros.getOrDefault(peerId, nowMicros) > RELAY_TIMEOUT_MICROS)) {
+                neighbors.computeIfAbsent(peerId, _ -> new Neighbor()).isNeeded = true;
             }
         }
         neighbors
                 .values()
                 .removeIf(neighbor -> !neighbor.isNeeded && nowMicros - neighbor.requestMicros > REQUEST_MICROS);
+        neighbors.forEach((peerId, neighbor) -> {
+            neighbor.isDue = true;
+            assignLink(peerId, neighbor, nowMicros);
+        });
+    }
+
+    private void assignLink(int peerId, Neighbor neighbor, long nowMicros) {
+        neighbor.isAdopted = topology.isAggregator()
+                && !topology.links().containsKey(peerId)
+                && nowMicros - neighbor.requestMicros <= REQUEST_MICROS;
+        NodeDefinition peer = catalog.nodes().get(peerId);
+        neighbor.link = topology.links().getOrDefault(peerId, neighbor.isAdopted ? Link.TO_MEMBER : Link.DIRECT);
+        neighbor.isAwaited = topology.awaitedIds().contains(peerId);
+        neighbor.isAdditional = !topology.links().containsKey(peerId) || peer == null || peer.gatewayOnly();
     }
 
     private boolean isMessageDue(Neighbor neighbor, long nowMicros) {
@@ -246,16 +295,25 @@ public final class WatermarkExchange {
 
     private boolean isUnsent(HeldReport held, Neighbor neighbor) {
         return held.sequence > neighbor.sentSequence
-                && switch (neighbor.scope) {
+                && switch (neighbor.link.scope()) {
                     case OWN -> held.report.nodeId() == nodeId;
-                    case GROUP -> topology.groupIds().contains(held.report.nodeId());
+                    case GROUP -> topology.groupIds().contains(held.report.nodeId()) || isAdopted(held.report.nodeId());
                     case ALL -> true;
                 };
     }
 
-    /** An aggregator needs changes for any gateway, and another node only for itself. */
+    private boolean isAdopted(int peerId) {
+        Neighbor neighbor = neighbors.get(peerId);
+        return neighbor != null && neighbor.isAdopted;
+    }
+
+    /**
+     * An aggregator needs changes for any gateway, and another node only for itself. Two nodes that subscribed without needing each
+     * other would never stop.
+     */
     private boolean needsChanges(Neighbor neighbor, long nowMicros) {
-        return nowMicros <= (neighbor.scope == ReportTopology.Scope.OWN ? table.getDemandEndMicros() : demandEndMicros);
+        return (neighbor.isNeeded || neighbor.isAdopted)
+                && nowMicros <= (topology.isAggregator() ? demandEndMicros : table.getDemandEndMicros());
     }
 
     private void holdOwnReports(long nowMicros) {
@@ -295,6 +353,7 @@ public final class WatermarkExchange {
         long leaseChangeCount = pins.getChangeCount();
         boolean sendsLeases = neighbor.isDue || neighbor.sentLeaseChangeCount != leaseChangeCount;
         neighbor.isDue = false;
+        neighbor.sentMicros = nowMicros;
         neighbor.sentSequence = sequence;
         neighbor.sentLeaseChangeCount = leaseChangeCount;
         neighbor.sentDemandEndMicros = demandEndMicros;
@@ -323,6 +382,7 @@ public final class WatermarkExchange {
         neighbor.offset.addSample(message.incarnation(), message.sentMicros() - nowMicros, nowMicros);
         neighbor.isSubscribed = message.isSubscribed();
         neighbor.requestMicros = message.isRequest() ? nowMicros : neighbor.requestMicros;
+        assignLink(peerId, neighbor, nowMicros);
         if (message.catalogVersion() > catalog.version() && !hasRequestedCatalog) {
             hasRequestedCatalog = true;
             CatalogExchange.requestCatalog(transport, peerId, catalog.version());
@@ -333,19 +393,32 @@ public final class WatermarkExchange {
         // Until the peer has heard from this process, the age of what it sends is unknown.
         if (message.receiverIncarnation() == clock.getOriginMicros()) {
             demandEndMicros = Math.max(demandEndMicros, message.demandEndMicros() + message.offsetMicros());
-            holdReports(reports, topology.scopes().containsKey(peerId), nowMicros);
+            holdReports(peerId, neighbor, reports, nowMicros);
             table.putRemoteReports(reports, nowMicros);
         }
     }
 
-    private void holdReports(List<NodeReport> reports, boolean isRelayed, long nowMicros) {
+    private void holdReports(int peerId, Neighbor neighbor, List<NodeReport> reports, long nowMicros) {
+        boolean isLinked = topology.links().containsKey(peerId);
+        boolean isRelayed = isLinked || topology.backupIds().contains(peerId);
+        linkMicros = isLinked ? nowMicros : linkMicros;
+        linkOrBackupMicros = isRelayed ? nowMicros : linkOrBackupMicros;
         for (NodeReport report : reports) {
+            if (report.nodeId() == peerId && !report.hasErrors()) {
+                schedule.recordReport(neighbor, NodeState.decodeWallMicros(report.content()), nowMicros);
+            }
             HeldReport previous = heldReports.get(report.getKey());
             if (previous == null || report.compareAge(previous.report) > 0) {
                 heldReports.put(report.getKey(), new HeldReport(report, ++sequence, nowMicros));
                 reportMicros.put(report.nodeId(), nowMicros);
             }
-            if (isRelayed) {
+            // The group's other aggregator may have the report only from this one.
+            Neighbor origin = neighbors.get(report.nodeId());
+            boolean mayBeEcho = neighbor.link.scope() == ReportTopology.Scope.ALL
+                    && report.nodeId() != peerId
+                    && origin != null
+                    && origin.isNeeded;
+            if (isRelayed && !mayBeEcho) {
                 relayMicros.put(report.nodeId(), nowMicros);
             }
         }

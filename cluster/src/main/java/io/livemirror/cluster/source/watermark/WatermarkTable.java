@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
@@ -29,7 +31,12 @@ import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The reports that this node has from all nodes, itself included. They are decoded when they are read. Thread-safe. */
+/**
+ * The reports that this node has from all nodes, itself included. They are decoded when they are read. Thread-safe.
+ *
+ * <p>A query's thread can be preempted while it holds the lock. So the log thread queues its changes for the lock's holder, and
+ * skips its periodic reads.
+ */
 public final class WatermarkTable implements ClusterWatermarks {
     /** How long after the last read this node stays subscribed. */
     private static final long DEMAND_MICROS = TimeUnit.SECONDS.toMicros(10);
@@ -43,7 +50,9 @@ public final class WatermarkTable implements ClusterWatermarks {
     private final Condition changed = lock.newCondition();
     private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
     private final SortedMap<Integer, SourceReports> sources = new TreeMap<>();
+    private final Queue<Runnable> queuedChanges = new ConcurrentLinkedQueue<>();
     private final LagAnalyzer lagAnalyzer;
+    private @Nullable SourceWatermark oldestStarvedSource;
     private long horizonMicros = ControlMessage.NONE;
     private final AtomicInteger localScanCount = new AtomicInteger();
     private int nextCatalogId;
@@ -97,7 +106,7 @@ public final class WatermarkTable implements ClusterWatermarks {
 
     @Override
     public WatermarkView getCurrentView() {
-        ImmutableView current = view;
+        ImmutableView current = queuedChanges.isEmpty() ? view : null;
         return current != null ? current : computeLocked(this::publishView);
     }
 
@@ -141,14 +150,17 @@ public final class WatermarkTable implements ClusterWatermarks {
         });
     }
 
-    /** Returns the starved source with the lowest watermark, or null. */
+    /** Returns the starved source with the lowest watermark, or null. While the lock is held, it repeats its last result. */
     public @Nullable SourceWatermark findOldestStarvedSource() {
-        return computeLocked(() -> sources.values().stream()
-                        .filter(SourceReports::isStarved)
-                        .flatMap(source -> Stream.ofNullable(source.publish()))
-                        .map(ImmutableView.Source::watermark)
-                        .min(Comparator.comparingLong(SourceWatermark::watermarkMicros)))
+        oldestStarvedSource = tryComputeLocked(
+                        () -> sources.values().stream()
+                                .filter(SourceReports::isStarved)
+                                .flatMap(source -> Stream.ofNullable(source.publish()))
+                                .map(ImmutableView.Source::watermark)
+                                .min(Comparator.comparingLong(SourceWatermark::watermarkMicros)),
+                        Optional.ofNullable(oldestStarvedSource))
                 .orElse(null);
+        return oldestStarvedSource;
     }
 
     /** Keeps this node subscribed for a while. */
@@ -251,32 +263,33 @@ public final class WatermarkTable implements ClusterWatermarks {
 
     /** Tells the clock what the peers' clocks read. One that has become unreachable counts with its last report. */
     private void publishWallOffsets() {
-        clock.setPeerWallOffsets(computeLocked(() -> {
-            long[] offsets = peers.values().stream()
-                    .filter(peer -> peer.report != null)
-                    .mapToLong(peer -> peer.wallOffsetMicros)
-                    .sorted()
-                    .toArray();
-            // A node that has never reported counts as the earliest peer, so that it cannot side with this node's
-            // clock.
-            return offsets.length == 0
-                    ? offsets
-                    : LongStream.concat(
-                                    LongStream.generate(() -> offsets[0]).limit(peers.size() - offsets.length),
-                                    Arrays.stream(offsets))
-                            .toArray();
-        }));
+        peers.forEach(this::decodeReport);
+        long[] offsets = peers.values().stream()
+                .filter(peer -> peer.report != null)
+                .mapToLong(peer -> peer.wallOffsetMicros)
+                .sorted()
+                .toArray();
+        // A node that has never reported counts as the earliest peer, so that it cannot side with this node's clock.
+        clock.setPeerWallOffsets(
+                offsets.length == 0
+                        ? offsets
+                        : LongStream.concat(
+                                        LongStream.generate(() -> offsets[0]).limit(peers.size() - offsets.length),
+                                        Arrays.stream(offsets))
+                                .toArray());
     }
 
     /** Forgets the replicas of the nodes that have sent no recent report, and updates the cluster's clock. */
     void expireSilentPeers() {
-        publishWallOffsets();
         long nowMicros = clock.getMicros();
-        runLocked(() -> peers.forEach((nodeId, peer) -> {
-            if (peer.isReachable() && nowMicros - peer.receiptMicros > SILENCE_MICROS) {
-                update(() -> removeReports(nodeId, peer));
-            }
-        }));
+        update(() -> {
+            publishWallOffsets();
+            peers.forEach((nodeId, peer) -> {
+                if (peer.isReachable() && nowMicros - peer.receiptMicros > SILENCE_MICROS) {
+                    removeReports(nodeId, peer);
+                }
+            });
+        });
     }
 
     void setHorizon(long newHorizonMicros) {
@@ -285,23 +298,25 @@ public final class WatermarkTable implements ClusterWatermarks {
 
     /** Returns the lowest watermark of the sources that hold the snapshot back, or {@link ControlMessage#NONE}. */
     long computeClusterWatermark(Catalog catalog) {
-        return computeLocked(() -> {
-            long lowestMicros = Long.MAX_VALUE;
-            long highestFinishedMicros = ControlMessage.NONE;
-            for (SourceDefinition definition : catalog.sources().values()) {
-                if (!definition.staged()) {
-                    SourceReports source = sources.get(definition.id());
-                    ReplicaReport report = source == null ? null : source.getHighestServing();
-                    if (report == null) {
-                        return ControlMessage.NONE;
+        return tryComputeLocked(
+                () -> {
+                    long lowestMicros = Long.MAX_VALUE;
+                    long highestFinishedMicros = ControlMessage.NONE;
+                    for (SourceDefinition definition : catalog.sources().values()) {
+                        if (!definition.staged()) {
+                            SourceReports source = sources.get(definition.id());
+                            ReplicaReport report = source == null ? null : source.getHighestServing();
+                            if (report == null) {
+                                return ControlMessage.NONE;
+                            }
+                            lowestMicros = Math.min(lowestMicros, report.getPinnableMicros());
+                            highestFinishedMicros = Math.max(
+                                    highestFinishedMicros, report.progress().watermarkMicros());
+                        }
                     }
-                    lowestMicros = Math.min(lowestMicros, report.getPinnableMicros());
-                    highestFinishedMicros =
-                            Math.max(highestFinishedMicros, report.progress().watermarkMicros());
-                }
-            }
-            return lowestMicros == Long.MAX_VALUE ? highestFinishedMicros : lowestMicros;
-        });
+                    return lowestMicros == Long.MAX_VALUE ? highestFinishedMicros : lowestMicros;
+                },
+                ControlMessage.NONE);
     }
 
     private void putReport(int nodeId, ReplicaReport report) {
@@ -410,12 +425,41 @@ public final class WatermarkTable implements ClusterWatermarks {
                                         .anyMatch(replica -> hasAnswered.test(replica.nodeId()))));
     }
 
+    /** Applies the queued changes unless another thread holds the lock, and returns whether none remains. */
+    boolean tryApplyChanges() {
+        if (!queuedChanges.isEmpty() && lock.tryLock()) {
+            try {
+                applyChanges();
+            } finally {
+                lock.unlock();
+            }
+        }
+        return queuedChanges.isEmpty();
+    }
+
     private void update(Runnable change) {
-        runLocked(() -> {
-            change.run();
+        queuedChanges.add(change);
+        tryApplyChanges();
+    }
+
+    /** A change leaves the queue only after the view is invalid, so that no reader misses it. */
+    private void applyChanges() {
+        while (!queuedChanges.isEmpty()) {
             view = null;
+            queuedChanges.remove().run();
             changed.signalAll();
-        });
+        }
+    }
+
+    private <T> T tryComputeLocked(Supplier<T> computation, T fallback) {
+        if (!lock.tryLock()) {
+            return fallback;
+        }
+        try {
+            return computeLocked(computation);
+        } finally {
+            lock.unlock();
+        }
     }
 
     private void runLocked(Runnable action) {
@@ -430,6 +474,7 @@ public final class WatermarkTable implements ClusterWatermarks {
     private <T> T computeLocked(Supplier<T> computation) {
         lock.lock();
         try {
+            applyChanges();
             peers.forEach(this::decodeReport);
             return computation.get();
         } finally {

@@ -112,9 +112,12 @@ class OperatorRecoveryTest {
         SimulatedNode gateway = turnover.addNode();
         WatermarkTable watermarks = gateway.process.sourceNode.getWatermarks();
         watermarks.noteDemand();
+        // Otherwise a checkpoint can cover the last transaction, and nothing is lost.
+        cluster.objectStore.failureProbability = 1;
         scheduler.runFor(Scheduler.SECOND);
         long earlierSequence = watermarks.getStatuses().getFirst().savedSequence();
         cluster.nodes.subList(0, 3).forEach(turnover::loseNode);
+        cluster.objectStore.failureProbability = 0;
 
         assertThat(operator.recoverSources(1, 2, 3)).singleElement().asString().contains("from checkpoint");
         assertThat(watermarks.getStatuses().getFirst().savedSequence())
