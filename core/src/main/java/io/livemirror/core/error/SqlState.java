@@ -92,6 +92,8 @@ public enum SqlState {
     INVALID_OBJECT_DEFINITION("42P17"),
     INVALID_RECURSION("42P19"),
     WINDOWING_ERROR("42P20"),
+    /** Internal: a query has given its memory to another role, and starts again. */
+    INSUFFICIENT_RESOURCES("53000"),
     DISK_FULL("53100"),
     OUT_OF_MEMORY("53200"),
     CONFIGURATION_LIMIT_EXCEEDED("53400"),

@@ -1,21 +1,32 @@
 package io.livemirror.core.io;
 
+import io.livemirror.core.thread.ResourceShare;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 
 /** On whose behalf a thread reads, from the most urgent on. */
 public enum IoClass {
-    REPLAY,
-    FRESH_QUERY,
-    MAINTENANCE,
-    SCAN;
+    REPLAY(0),
+    FRESH_QUERY(16),
+    MAINTENANCE(4),
+    SCAN(1);
 
     private static final ScopedValue<IoClass> CURRENT = ScopedValue.newInstance();
+    private static final ScopedValue<ResourceShare> CURRENT_SHARE = ScopedValue.newInstance();
+
+    /** The class's share of a device. Replay has none, because it never waits. */
+    final int weight;
+
+    IoClass(int weight) {
+        this.weight = weight;
+    }
 
     /** A thread whose class changes with its task. */
     public interface Provider {
         IoClass getIoClass();
+
+        ResourceShare getShare();
 
         /** Runs {@code action} without occupying a slot of its scheduler. */
         void runBlocking(Runnable action);
@@ -30,6 +41,12 @@ public enum IoClass {
         return CURRENT.isBound()
                 ? CURRENT.get()
                 : Thread.currentThread() instanceof Provider provider ? provider.getIoClass() : REPLAY;
+    }
+
+    /** Returns the account for the calling thread's transfers. */
+    static ResourceShare getCurrentShare() {
+        return CURRENT_SHARE.orElse(
+                Thread.currentThread() instanceof Provider provider ? provider.getShare() : ResourceShare.SYSTEM);
     }
 
     /** Runs an action that waits for a device. The calling thread must hold no lock. */
@@ -54,6 +71,13 @@ public enum IoClass {
         } catch (UncheckedIOException e) {
             throw Objects.requireNonNull(e.getCause());
         }
+    }
+
+    void runAction(ResourceShare share, Action<IOException> action) throws IOException {
+        ScopedValue.where(CURRENT_SHARE, share).call(() -> {
+            runAction(action);
+            return true;
+        });
     }
 
     public void runAction(Action<IOException> action) throws IOException {

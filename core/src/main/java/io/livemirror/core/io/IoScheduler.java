@@ -1,12 +1,7 @@
 package io.livemirror.core.io;
 
-import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The queues of this process, which runs one node, for its disk and its object store. The log uses none of them, so it
@@ -27,39 +22,15 @@ public final class IoScheduler {
 
     public static final IoQueue UPLOADS = new IoQueue(256 << 20, 16);
 
-    private static final int READ_AHEAD_THREAD_COUNT = 48;
-    private static final int MAX_WAITING_READ_AHEAD_COUNT = 4096;
-    private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
-
-    private static final Map<IoClass, Executor> READ_AHEAD_EXECUTORS = new ConcurrentHashMap<>();
+    private static final Map<IoClass, ReadAheadQueue> READ_AHEAD_QUEUES = new ConcurrentHashMap<>();
 
     private IoScheduler() {}
 
     /** Loads a range in parallel tasks of {@code taskBytes}, in the calling thread's class. They are skipped if too many wait. */
     public static void startReadAhead(ReadableFile file, long start, long end, int taskBytes) {
-        IoClass ioClass = IoClass.getCurrent();
+        ReadAheadQueue queue = READ_AHEAD_QUEUES.computeIfAbsent(IoClass.getCurrent(), ReadAheadQueue::new);
         for (long position = start; position < end; position += taskBytes) {
-            long taskStart = position;
-            READ_AHEAD_EXECUTORS.computeIfAbsent(ioClass, _ -> createExecutor()).execute(() -> {
-                try {
-                    ioClass.runAction(() -> file.loadRange(taskStart, Math.min(end, taskStart + taskBytes)));
-                } catch (IOException _) {
-                    // A reader that needs the bytes repeats the load, and reports its failure.
-                }
-            });
+            queue.startLoad(file, position, Math.min(end, position + taskBytes));
         }
-    }
-
-    private static Executor createExecutor() {
-        ThreadPoolExecutor executor = new ThreadPoolExecutor(
-                READ_AHEAD_THREAD_COUNT,
-                READ_AHEAD_THREAD_COUNT,
-                IDLE_THREAD_TIMEOUT_SECONDS,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(MAX_WAITING_READ_AHEAD_COUNT),
-                Thread.ofPlatform().name("read-ahead-", 1).daemon().factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
-        executor.allowCoreThreadTimeOut(true);
-        return executor;
     }
 }

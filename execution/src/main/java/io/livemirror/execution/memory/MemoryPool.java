@@ -1,45 +1,86 @@
 package io.livemirror.execution.memory;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A limit on reserved heap bytes: a node's budget for all queries, or one query's share of it. It has a second pool of the
- * same kind for native memory. Thread-safe.
+ * A limit on reserved heap bytes. Pools form a tree: a node's budget for all queries, then resource groups, roles and queries. Each has a
+ * second pool of the same kind for native memory. Thread-safe.
  */
 public final class MemoryPool {
+    /** Operators that can spill do so at this share of what other roles leave of a limit. The rest is for those that cannot. */
+    private static final double SPILL_FRACTION = 0.7;
+
+    private static final double MAX_SPILL_FRACTION_OF_ALL_ROLES = 0.85;
+
+    /** Large reservations stop at this share of the node's budget, so that cheap queries still run. */
+    private static final double LARGE_RESERVATION_FRACTION = 0.9;
+
     private final @Nullable MemoryPool parent;
-    private final long limitBytes;
+    /** This pool or an ancestor. Null above the roles, and for memory that belongs to none. */
+    private final @Nullable MemoryPool rolePool;
+
+    private volatile long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
+    /** The part of {@link #reservedBytes} that belongs to no role. */
+    private final AtomicLong unownedBytes = new AtomicLong();
+    /** What {@link MemoryWait}s have claimed, and other large requests must leave free. */
+    private final AtomicLong claimedBytes = new AtomicLong();
 
     /** Null in a pool that itself counts native memory. */
     private final @Nullable MemoryPool nativePool;
 
     private volatile Runnable growthListener = () -> {};
+    private volatile Supplier<List<? extends MemoryHolder>> holderLister = List::of;
+
+    /** A reservation's growth by {@code byteCount}. {@code isLarge} describes the whole reservation. */
+    record Request(long byteCount, boolean canSpill, boolean isLarge, boolean hasClaim) {}
 
     public MemoryPool(long limitBytes) {
         this(limitBytes, limitBytes);
     }
 
     public MemoryPool(long limitBytes, long nativeLimitBytes) {
-        this(null, limitBytes, new MemoryPool(null, nativeLimitBytes, null));
+        this(null, limitBytes, new MemoryPool(null, nativeLimitBytes, null, false), false);
     }
 
-    private MemoryPool(@Nullable MemoryPool parent, long limitBytes, @Nullable MemoryPool nativePool) {
+    private MemoryPool(@Nullable MemoryPool parent, long limitBytes, @Nullable MemoryPool nativePool, boolean isRole) {
         this.nativePool = nativePool;
         this.parent = parent;
         this.limitBytes = limitBytes;
+        rolePool = isRole ? this : parent == null ? null : parent.rolePool;
     }
 
     /** Returns a pool whose reservations also count against this one. It gets the same share of native memory. */
     public MemoryPool createChild(long childLimitBytes) {
-        long childBytes = Math.min(childLimitBytes, limitBytes);
+        MemoryPool child = createUnlimitedChild();
+        child.setLimitBytes(childLimitBytes);
+        return child;
+    }
+
+    /** Returns a pool that only counts a part of this one's reservations. */
+    public MemoryPool createUnlimitedChild() {
+        return createUnlimitedChild(false);
+    }
+
+    MemoryPool createUnlimitedChild(boolean isRole) {
         return new MemoryPool(
-                this,
-                childBytes,
-                nativePool == null
-                        ? null
-                        : nativePool.createChild((long) ((double) childBytes / limitBytes * nativePool.limitBytes)));
+                this, Long.MAX_VALUE, nativePool == null ? null : nativePool.createUnlimitedChild(isRole), isRole);
+    }
+
+    /** Limits a child, and its native memory to the same share of its parent's. */
+    void setLimitBytes(long byteCount) {
+        if (parent != null && byteCount != limitBytes) {
+            long parentBytes = parent.getLimitBytes();
+            limitBytes = Math.min(byteCount, parentBytes);
+            if (nativePool != null) {
+                nativePool.setLimitBytes((long) ((double) limitBytes
+                        / parentBytes
+                        * parent.getNativePool().getLimitBytes()));
+            }
+        }
     }
 
     public MemoryPool getNativePool() {
@@ -51,44 +92,128 @@ public final class MemoryPool {
         growthListener = listener;
     }
 
-    public MemoryReservation createReservation() {
-        return new MemoryReservation(this);
+    /** Tells a node's pool how to find the queries that run in it. */
+    public void setHolderLister(Supplier<List<? extends MemoryHolder>> lister) {
+        holderLister = lister;
+        getNativePool().holderLister = lister;
     }
 
+    public MemoryReservation createReservation() {
+        return new MemoryReservation(this, null);
+    }
+
+    /** Returns the lowest limit of this pool and its ancestors. */
     public long getLimitBytes() {
-        return limitBytes;
+        return parent == null ? limitBytes : Math.min(limitBytes, parent.getLimitBytes());
     }
 
     public long getReservedBytes() {
         return reservedBytes.get();
     }
 
-    /** Reserves {@code byteCount} if each pool then stays within {@code limitFraction} of its limit, and the node's within both. */
-    boolean tryReserve(long byteCount, double limitFraction, double nodeLimitFraction) {
-        double maxBytes = limitBytes * (parent == null ? Math.min(limitFraction, nodeLimitFraction) : limitFraction);
+    /** Reserves the bytes in this pool and its ancestors and returns null, or returns the first one that refuses them. */
+    @Nullable
+    MemoryPool tryReserve(Request request) {
+        return tryReserve(request, this, getOwnRoleBytes());
+    }
+
+    private @Nullable MemoryPool tryReserve(Request request, MemoryPool origin, long ownRoleBytes) {
+        long byteCount = request.byteCount;
+        boolean isAboveRole = isAboveRoleOf(origin);
+        long maxBytes = computeMaxBytes(
+                request, isAboveRole ? Math.max(0, reservedBytes.get() - unownedBytes.get() - ownRoleBytes) : 0);
+        long usableBytes = maxBytes - (isAboveRole && request.isLarge && !request.hasClaim ? claimedBytes.get() : 0);
         // A refused request must never be counted, even briefly, or it would make small ones fail too.
-        if (reservedBytes.getAndUpdate(reserved -> reserved + byteCount > maxBytes ? reserved : reserved + byteCount)
+        if (reservedBytes.getAndUpdate(reserved -> reserved + byteCount > usableBytes ? reserved : reserved + byteCount)
                         + byteCount
-                > maxBytes) {
-            return false;
+                > usableBytes) {
+            return this;
         }
-        if (parent != null && !parent.tryReserve(byteCount, limitFraction, nodeLimitFraction)) {
+        MemoryPool refusingPool = parent == null ? null : parent.tryReserve(request, origin, ownRoleBytes);
+        if (refusingPool != null) {
             reservedBytes.addAndGet(-byteCount);
-            return false;
+            return refusingPool;
+        }
+        if (origin.rolePool == null) {
+            unownedBytes.addAndGet(byteCount);
         }
         growthListener.run();
-        return true;
+        return null;
+    }
+
+    /** Returns the most that this pool may hold after {@code request}. */
+    long computeMaxBytes(Request request, long otherRoleBytes) {
+        double fraction = 1;
+        if (request.canSpill) {
+            fraction = Math.min(
+                    MAX_SPILL_FRACTION_OF_ALL_ROLES,
+                    SPILL_FRACTION + (1 - SPILL_FRACTION) * otherRoleBytes / limitBytes);
+        } else if (parent == null && request.isLarge) {
+            fraction = LARGE_RESERVATION_FRACTION;
+        }
+        return (long) (fraction * limitBytes);
+    }
+
+    /** Returns whether this is a role's pool, and would accept {@code request} if no other role held or claimed memory. */
+    boolean fitsWithoutOtherRoles(Request request) {
+        for (MemoryPool pool = this; pool != null; pool = pool.parent) {
+            long retainedBytes =
+                    pool.isAboveRoleOf(this) ? pool.unownedBytes.get() + getOwnRoleBytes() : pool.getReservedBytes();
+            if (retainedBytes + request.byteCount > pool.computeMaxBytes(request, 0)) {
+                return false;
+            }
+        }
+        return rolePool != null;
     }
 
     void release(long byteCount) {
-        reservedBytes.addAndGet(-byteCount);
-        if (parent != null) {
-            parent.release(byteCount);
+        for (MemoryPool pool = this; pool != null; pool = pool.parent) {
+            pool.reservedBytes.addAndGet(-byteCount);
+            if (rolePool == null) {
+                pool.unownedBytes.addAndGet(-byteCount);
+            }
         }
+    }
+
+    /** Adds a claim to this pool's ancestors above its role. A negative count removes it. */
+    void addClaimedBytes(long byteCount) {
+        for (MemoryPool pool = this; pool != null; pool = pool.parent) {
+            pool.claimedBytes.addAndGet(pool.isAboveRoleOf(this) ? byteCount : 0);
+        }
+    }
+
+    /** Returns all that this pool's role holds. */
+    long getOwnRoleBytes() {
+        return rolePool == null ? 0 : rolePool.getReservedBytes();
+    }
+
+    /** Returns whether this pool belongs to another role than {@code other} does, and is below {@code ancestor}. */
+    boolean competesWith(MemoryPool other, MemoryPool ancestor) {
+        MemoryPool pool = this;
+        while (pool != null && pool != ancestor) {
+            pool = pool.parent;
+        }
+        return pool != null && rolePool != null && rolePool != other.rolePool;
+    }
+
+    List<? extends MemoryHolder> listHolders() {
+        return parent == null ? holderLister.get() : parent.listHolders();
+    }
+
+    /** Returns the pool of {@code holder} that counts the same kind of memory as this one. */
+    MemoryPool selectPool(MemoryHolder holder) {
+        return nativePool == null ? holder.getMemory().getNativePool() : holder.getMemory();
     }
 
     String describeUsage() {
         String usage = "reserved_bytes=%d of limit_bytes=%d".formatted(getReservedBytes(), limitBytes);
-        return parent == null ? usage + " on the node" : usage + " in its share, " + parent.describeUsage();
+        if (parent == null) {
+            return usage + " on the node";
+        }
+        return (limitBytes < parent.getLimitBytes() ? usage + " in its share, " : "") + parent.describeUsage();
+    }
+
+    private boolean isAboveRoleOf(MemoryPool descendant) {
+        return rolePool == null && descendant.rolePool != null;
     }
 }

@@ -4,36 +4,66 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The heap bytes that one data structure holds, counted against a {@link MemoryPool}. One thread at a time uses it. */
 public final class MemoryReservation implements AutoCloseable {
-    /** Operators that can spill do so at this share of a limit, which leaves the rest to those that cannot. */
-    private static final double SPILL_FRACTION = 0.7;
-
-    /** Larger reservations stop at this share of the node's budget, so that cheap queries still run. */
-    private static final double LARGE_RESERVATION_FRACTION = 0.9;
 
     private static final long MAX_SMALL_BYTES = 1 << 20;
 
     private final MemoryPool pool;
+    /** The same bytes in a pool outside the tree, which limits one use of memory for all roles together. */
+    private final @Nullable MemoryReservation quota;
+
     private final List<NativeBuffer> nativeBuffers = new ArrayList<>(0);
     private long reservedBytes;
 
-    MemoryReservation(MemoryPool pool) {
+    MemoryReservation(MemoryPool pool, @Nullable MemoryPool quotaPool) {
+        quota = quotaPool == null ? null : quotaPool.createReservation();
         this.pool = pool;
     }
 
     /** Sets the size, or returns false and changes nothing if the caller should spill. Shrinking always succeeds. */
     public boolean tryResize(long byteCount) {
-        return resizeWithin(byteCount, SPILL_FRACTION);
+        try {
+            if (quota != null && !quota.tryResize(byteCount)) {
+                return false;
+            }
+            if (byteCount < reservedBytes) {
+                pool.release(reservedBytes - byteCount);
+            } else if (byteCount > reservedBytes && pool.tryReserve(createRequest(byteCount, true)) != null) {
+                return false;
+            }
+            reservedBytes = byteCount;
+            return true;
+        } finally {
+            releaseUnusedQuota();
+        }
     }
 
-    /** Sets the size of a structure that cannot spill, or fails with SQLSTATE 53200 and names the {@code purpose}. */
+    /**
+     * Sets the size of a structure that cannot spill. If other roles hold the memory, it {@linkplain MemoryWait waits}. If it would not
+     * fit without them either, it fails with SQLSTATE 53200 and names the {@code purpose}.
+     */
     public void resize(long byteCount, String purpose) {
-        if (!resizeWithin(byteCount, 1)) {
-            throw new LivemirrorException(
-                    SqlState.OUT_OF_MEMORY,
-                    "out of memory: %s needs %d bytes, with %s".formatted(purpose, byteCount, pool.describeUsage()));
+        if (byteCount <= reservedBytes) {
+            tryResize(byteCount);
+            return;
+        }
+        try {
+            if (quota != null) {
+                quota.resize(byteCount, purpose);
+            }
+            MemoryPool.Request request = createRequest(byteCount, false);
+            if (pool.tryReserve(request) != null && !MemoryWait.waitForReservation(pool, request)) {
+                throw new LivemirrorException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: %s needs %d bytes, with %s"
+                                .formatted(purpose, byteCount, pool.describeUsage()));
+            }
+            reservedBytes = byteCount;
+        } finally {
+            releaseUnusedQuota();
         }
     }
 
@@ -56,20 +86,16 @@ public final class MemoryReservation implements AutoCloseable {
     @Override
     public void close() {
         nativeBuffers.forEach(NativeBuffer::close);
-        resizeWithin(0, 1);
+        tryResize(0);
     }
 
-    private boolean resizeWithin(long byteCount, double limitFraction) {
-        if (byteCount < reservedBytes) {
-            pool.release(reservedBytes - byteCount);
-        } else if (byteCount > reservedBytes
-                && !pool.tryReserve(
-                        byteCount - reservedBytes,
-                        limitFraction,
-                        byteCount > MAX_SMALL_BYTES ? LARGE_RESERVATION_FRACTION : 1)) {
-            return false;
+    private MemoryPool.Request createRequest(long byteCount, boolean canSpill) {
+        return new MemoryPool.Request(byteCount - reservedBytes, canSpill, byteCount > MAX_SMALL_BYTES, false);
+    }
+
+    private void releaseUnusedQuota() {
+        if (quota != null) {
+            quota.tryResize(reservedBytes);
         }
-        reservedBytes = byteCount;
-        return true;
     }
 }

@@ -7,10 +7,22 @@ import io.livemirror.core.thread.ThreadBudget;
 public abstract class PooledThreadBudget extends ThreadBudget {
     private static final long MIN_GUARDED_BYTES = 2 << 20;
 
-    private final MemoryReservation reservation;
+    private MemoryReservation reservation;
 
     protected PooledThreadBudget(MemoryPool pool) {
         reservation = pool.createReservation();
+    }
+
+    /** Makes later reservations in {@code pool}. Does nothing while the budget holds memory. */
+    public final void setPool(MemoryPool pool) {
+        if (reservation.getReservedBytes() == 0) {
+            reservation = pool.createReservation();
+        }
+    }
+
+    /** Runs the wait of any reservation that this thread resizes, and returns its result. */
+    protected boolean runMemoryWait(MemoryWait wait) {
+        return wait.waitUntilReserved(null, this::throwIfCancelled);
     }
 
     @Override

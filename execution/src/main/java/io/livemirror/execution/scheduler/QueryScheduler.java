@@ -2,12 +2,17 @@ package io.livemirror.execution.scheduler;
 
 import io.livemirror.core.time.ChangeStage;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.QueryOwner;
+import io.livemirror.execution.memory.RoleMemories;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /**
  * Shares a node's cores among queries. Query code is ordinary blocking code on a {@link QueryThread}, which runs only
@@ -40,8 +45,12 @@ public final class QueryScheduler implements AutoCloseable {
     /** The node's budget for all queries, against which threads reserve their large batches. */
     final MemoryPool memory;
 
-    /** The part of it for threads that wait for a client, so that open cursors leave memory to running queries. */
-    final MemoryPool suspendedMemory;
+    private final RoleMemories roleMemories;
+
+    /** The scheduler's own threads. */
+    final Set<QueryThread> threads = ConcurrentHashMap.newKeySet();
+
+    final AtomicInteger memoryWaiterCount = new AtomicInteger();
 
     final SlotPool foreground;
     final SlotPool background;
@@ -68,23 +77,33 @@ public final class QueryScheduler implements AutoCloseable {
     public QueryScheduler(int slotCount, MemoryPool memory) {
         this.memory = memory;
         this.slotCount = slotCount;
-        foreground = createPool(MIN_FOREGROUND_CORES, FOREGROUND_HEADROOM);
-        background = createPool(MIN_BACKGROUND_CORES, BACKGROUND_HEADROOM);
-        suspendedMemory = memory.createChild(memory.getLimitBytes() / 2);
+        foreground = createPool(MIN_FOREGROUND_CORES, FOREGROUND_HEADROOM, false);
+        background = createPool(MIN_BACKGROUND_CORES, BACKGROUND_HEADROOM, true);
+        roleMemories = new RoleMemories(memory);
+        memory.setHolderLister(this::listRunningTasks);
         threadStarter.prestartCoreThread();
     }
 
-    private SlotPool createPool(double minCores, double headroomShare) {
+    private SlotPool createPool(double minCores, double headroomShare, boolean isSharedByRole) {
         int coreCount = idleCores.getCoreCount();
         SlotThrottle throttle = new SlotThrottle(
                 slotCount, Math.max(minCores, GUARANTEED_SHARE * coreCount), headroomShare * coreCount);
-        return new SlotPool(slotCount, throttle, this::startThread);
+        return new SlotPool(slotCount, isSharedByRole, throttle, this::startThread);
+    }
+
+    /** Returns the scheduling state of new work that belongs to no role. */
+    public QueryTask createTask(boolean hasFreshnessLimit) {
+        return createTask(hasFreshnessLimit, QueryOwner.SYSTEM);
     }
 
     /** Returns the scheduling state of a new query or fragment. */
-    public QueryTask createTask(boolean hasFreshnessLimit) {
+    public QueryTask createTask(boolean hasFreshnessLimit, QueryOwner owner) {
         taskCount.increment();
-        return new QueryTask(this, hasFreshnessLimit);
+        return new QueryTask(this, hasFreshnessLimit, owner);
+    }
+
+    public RoleMemories.RoleMemory getRoleMemory(QueryOwner owner) {
+        return roleMemories.getMemory(owner);
     }
 
     public long countTasks() {
@@ -110,6 +129,14 @@ public final class QueryScheduler implements AutoCloseable {
             int throttledCount = pool.throttle.computeSlotCount(
                     pool.getSlotCount(), pool.getWaitingCount() > 0, elapsedNanos, idleCoreCount, headroomFraction);
             pool.setSlotCount(idleReplayNanos >= MIN_IDLE_REPLAY_NANOS ? slotCount : throttledCount);
+            // A thread that waits for memory can hold a lock. The queries that it waits for need the slots of those
+            // that the lock blocks.
+            pool.setBlockedCount(
+                    memoryWaiterCount.get() == 0
+                            ? 0
+                            : (int) threads.stream()
+                                    .filter(thread -> thread.isBlockedInSlot(pool))
+                                    .count());
         }
     }
 
@@ -119,6 +146,13 @@ public final class QueryScheduler implements AutoCloseable {
         threadStarter.shutdown();
         foreground.close();
         background.close();
+    }
+
+    private List<QueryTask> listRunningTasks() {
+        return threads.stream()
+                .flatMap(thread -> Stream.ofNullable(thread.currentTask))
+                .distinct()
+                .toList();
     }
 
     private void startThread(SlotRequest request) {

@@ -2,8 +2,14 @@ package io.livemirror.execution.scheduler;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ResourceShare;
 import io.livemirror.execution.memory.HeapGuard;
+import io.livemirror.execution.memory.MemoryHolder;
+import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.MemoryWait;
+import io.livemirror.execution.memory.QueryOwner;
+import io.livemirror.execution.memory.RoleMemories;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -12,13 +18,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One query's work on one node: its priority, its cancellation and its threads. Any thread may call {@link #start},
  * {@link #cancel} and {@link #signalWaiters}; the other methods are for the task's own threads, which must hold no lock.
  */
-public final class QueryTask {
+public final class QueryTask implements MemoryHolder {
     /** See {@link #computeStreamBufferBytes}. */
     public static final int MIN_STREAM_BUFFER_BYTES = 32 << 10;
 
@@ -53,9 +60,15 @@ public final class QueryTask {
 
     private static final int AGING_DIVISOR = 32;
 
+    /** In the background, the queries with a freshness limit that are up to the {@link #AGING_LEVEL} get this many times the CPU time of all others. */
+    private static final int DASHBOARD_WEIGHT = 8;
+
     private final long createdNanos = System.nanoTime();
     private final QueryScheduler scheduler;
     private final boolean hasFreshnessLimit;
+    private final QueryOwner owner;
+    private final RoleMemories.RoleMemory roleMemory;
+    private final MemoryPool memory;
     private final AtomicLong runNanos = new AtomicLong();
     private final AtomicLong remoteCostNanos = new AtomicLong();
     private final AtomicLong remoteCpuNanos = new AtomicLong();
@@ -75,9 +88,40 @@ public final class QueryTask {
     private volatile boolean hasAbandonedCaller;
     private volatile @Nullable LivemirrorException cancellation;
 
-    QueryTask(QueryScheduler scheduler, boolean hasFreshnessLimit) {
+    QueryTask(QueryScheduler scheduler, boolean hasFreshnessLimit, QueryOwner owner) {
         this.scheduler = scheduler;
         this.hasFreshnessLimit = hasFreshnessLimit;
+        this.owner = owner;
+        roleMemory = scheduler.getRoleMemory(owner);
+        memory = roleMemory.getPool().createUnlimitedChild();
+    }
+
+    @Override
+    public QueryOwner getOwner() {
+        return owner;
+    }
+
+    /** Returns the part of its role's memory that the task holds. */
+    @Override
+    public MemoryPool getMemory() {
+        return memory;
+    }
+
+    /** Returns whether the task's role holds so much memory on this node that more of its queries would only make them spill. */
+    public boolean isRoleShortOfMemory() {
+        MemoryPool pool = roleMemory.getPool();
+        return Stream.of(pool, pool.getNativePool())
+                .anyMatch(kind -> kind.getReservedBytes() > kind.getLimitBytes() / 2);
+    }
+
+    @Override
+    public boolean isStreaming() {
+        return isStreaming;
+    }
+
+    @Override
+    public boolean isCancelled() {
+        return cancellation != null;
     }
 
     /** Returns the error that a user sees for a {@code failure} of query code. */
@@ -137,6 +181,7 @@ public final class QueryTask {
     }
 
     /** Makes the task's threads throw {@code cause} when they next yield or wait. The first cause stays. */
+    @Override
     public void cancel(LivemirrorException cause) {
         synchronized (waitingThreads) {
             if (cancellation == null) {
@@ -277,7 +322,7 @@ public final class QueryTask {
         }
         abandonCallerThread();
         scheduler.suspendedThreadCount.incrementAndGet();
-        try (MemoryReservation reservation = scheduler.suspendedMemory.createReservation()) {
+        try (MemoryReservation reservation = roleMemory.createSuspendedReservation(memory)) {
             reservation.resize(
                     SUSPENDED_THREAD_BYTES + batchBytes, "a query that waits for its client (close other cursors)");
             waitUntil(condition);
@@ -311,6 +356,7 @@ public final class QueryTask {
         return Math.max(runNanos.get(), remoteCostNanos.get());
     }
 
+    @Override
     public long getLocalCostNanos() {
         return runNanos.get();
     }
@@ -363,6 +409,10 @@ public final class QueryTask {
 
     /** Calls code that may block, without a slot. */
     public <T> T callBlocking(Supplier<T> blockingCall) {
+        return callWithoutSlot(blockingCall, Long.MAX_VALUE);
+    }
+
+    private <T> T callWithoutSlot(Supplier<T> blockingCall, long slotTimeoutNanos) {
         QueryThread thread = QueryThread.getCurrent();
         if (!thread.hasSlot) {
             return blockingCall.get();
@@ -372,7 +422,7 @@ public final class QueryTask {
         try {
             return blockingCall.get();
         } finally {
-            thread.getPool().acquireSlot(this, thread);
+            thread.getPool().acquireSlot(this, thread, slotTimeoutNanos);
             thread.hasSlot = true;
         }
     }
@@ -405,8 +455,26 @@ public final class QueryTask {
         boolean hasCapacity = pool == scheduler.foreground
                 ? pool.getWaitingCount() == 0
                         && helperCount + 1 < Math.ceilDiv(scheduler.getSlotCount(), FOREGROUND_SLOT_DIVISOR)
-                : hasFreshnessLimit || pool.getWaitingCount() < 2 * pool.getSlotCount();
+                : hasFreshnessLimit || !pool.hasBacklog(this);
         return hasCapacity && (!isStreaming || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS);
+    }
+
+    ResourceShare getCpuShare() {
+        return hasFreshnessLimit && runNanos.get() < TimeUnit.MILLISECONDS.toNanos(LEVEL_END_MILLIS[AGING_LEVEL])
+                ? owner.share().withClassWeight(DASHBOARD_WEIGHT)
+                : owner.share();
+    }
+
+    /** The thread may hold a lock that the slots' holders need, so it takes a slot back without waiting for one. */
+    boolean waitForMemory(MemoryWait wait) {
+        abandonCallerThread();
+        QueryThread.getCurrent().cancellableRunNanos = 0;
+        scheduler.memoryWaiterCount.incrementAndGet();
+        try {
+            return callWithoutSlot(() -> wait.waitUntilReserved(this, this::throwIfCancelled), 0);
+        } finally {
+            scheduler.memoryWaiterCount.decrementAndGet();
+        }
     }
 
     void waitIgnoringCancellation(BooleanSupplier condition) {

@@ -4,12 +4,15 @@ import io.livemirror.core.file.BlockReadCounter;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.libc.ThreadPriority;
 import io.livemirror.core.libc.TimeSlice;
+import io.livemirror.core.thread.ResourceShare;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.MemoryWait;
 import io.livemirror.execution.memory.PooledThreadBudget;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +36,8 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
 
     long sliceStartNanos;
     long accountedNanos;
+    /** The CPU time that the pool has yet to charge to the task's role. */
+    long unchargedNanos;
 
     /** The thread ignores its task's cancellation until the task has used this much CPU time. */
     long cancellableRunNanos;
@@ -46,10 +51,9 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
     ParallelLoop currentLoop;
 
     /** The task whose request this thread is running. */
-    @Nullable
-    QueryTask currentTask;
+    volatile @Nullable QueryTask currentTask;
 
-    private @Nullable ThreadBudget budget;
+    private @Nullable TaskBudget budget;
 
     /** What a session's thread runs; null for the scheduler's own threads. */
     private final @Nullable Runnable sessionBody;
@@ -78,7 +82,7 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         return Objects.requireNonNull(pool);
     }
 
-    ThreadBudget getBudget() {
+    PooledThreadBudget getBudget() {
         return Objects.requireNonNull(budget);
     }
 
@@ -122,9 +126,15 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
             return;
         }
         ThreadBudget.setCurrent(budget);
-        boolean hasRun = runRequest(takeGrant());
-        while (hasRun) {
-            hasRun = runRequest(getPool().waitForNextRequest(this));
+        Set<QueryThread> threads = Objects.requireNonNull(scheduler).threads;
+        threads.add(this);
+        try {
+            boolean hasRun = runRequest(takeGrant());
+            while (hasRun) {
+                hasRun = runRequest(getPool().waitForNextRequest(this));
+            }
+        } finally {
+            threads.remove(this);
         }
     }
 
@@ -134,6 +144,12 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
             return IoClass.REPLAY;
         }
         return currentTask != null && currentTask.hasFreshnessLimit() ? IoClass.FRESH_QUERY : IoClass.SCAN;
+    }
+
+    @Override
+    public ResourceShare getShare() {
+        QueryTask task = currentTask;
+        return task == null ? ResourceShare.SYSTEM : task.getOwner().share();
     }
 
     @Override
@@ -152,6 +168,11 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
             action.run();
             return true;
         });
+    }
+
+    /** Returns whether the thread holds a slot of {@code slotPool} while it waits for a monitor. Another thread may sample this. */
+    boolean isBlockedInSlot(SlotPool slotPool) {
+        return getState() == State.BLOCKED && currentTask != null && hasSlot && pool == slotPool;
     }
 
     boolean isInBackground() {
@@ -179,7 +200,9 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         long previousNanos = accountedCpuNanos;
         accountedCpuNanos = THREADS.getCurrentThreadCpuTime();
         getPool().throttle.recordUsage(accountedCpuNanos - previousNanos);
-        return Math.min(elapsedNanos, accountedCpuNanos - previousNanos);
+        long cpuNanos = Math.min(elapsedNanos, accountedCpuNanos - previousNanos);
+        unchargedNanos += cpuNanos;
+        return cpuNanos;
     }
 
     void grantSlot(SlotRequest request) {
@@ -211,6 +234,7 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
     private void runBody(QueryTask task, Runnable body) {
         startTimeSlice();
         currentTask = task;
+        getBudget().setPool(task.getMemory());
         task.threadCount.incrementAndGet();
         try {
             body.run();
@@ -219,6 +243,7 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         } finally {
             getBudget().restoreUsage(ThreadBudget.Usage.NONE);
             task.threadCount.decrementAndGet();
+            getPool().chargeCpuTime(getPool().getShare(task), this);
         }
         currentTask = null;
     }
@@ -233,6 +258,11 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
             if (currentTask != null) {
                 currentTask.throwIfCancelled();
             }
+        }
+
+        @Override
+        protected boolean runMemoryWait(MemoryWait wait) {
+            return Objects.requireNonNull(currentTask).waitForMemory(wait);
         }
 
         @Override

@@ -1,20 +1,29 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.core.thread.FairQueue;
+import io.livemirror.core.thread.ResourceShare;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The slots and threads of one OS priority. Slots go to the requests with the earliest deadlines, so urgent queries go
+ * The slots and threads of one OS priority. A pool can be shared by role, through a {@link FairQueue} of CPU time. Within a
+ * role, or else within the pool, slots go to the requests with the earliest deadlines, so urgent queries go
  * first, and a long one still gets a time slice once it has waited for its delay. Each pool has its own lock, which a
  * descheduled thread of the other pool therefore cannot hold.
  */
 final class SlotPool {
     private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long ROLE_TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    /** The CPU time for which a role that has been idle goes first. */
+    private static final long MAX_ROLE_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final int MAX_IDLE_THREADS_PER_SLOT = 4;
     private static final long IDLE_THREAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -23,11 +32,14 @@ final class SlotPool {
 
     final SlotThrottle throttle;
     private final int maxSlotCount;
+    private final boolean isSharedByRole;
 
     private final int maxIdleThreadCount;
     private final Consumer<SlotRequest> threadFactory;
-    private final PriorityQueue<SlotRequest> requests =
-            new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos));
+    private final FairQueue<SlotRequest> requests = new FairQueue<>(
+            MAX_ROLE_CREDIT_NANOS,
+            () -> new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos)));
+    private final Map<ResourceShare, Integer> waitingCounts = new ConcurrentHashMap<>();
     // Last in, first out: the most recently used thread has the warmest cache, and surplus threads time out.
     private final Deque<QueryThread> idleThreads = new ArrayDeque<>();
     private volatile int slotCount;
@@ -37,9 +49,11 @@ final class SlotPool {
     private volatile @Nullable SlotRequest firstRequest;
     private volatile int waitingCount;
     private volatile boolean isClosed;
+    private int blockedCount;
 
     /** {@code threadFactory} starts a thread for a request that has a slot. */
-    SlotPool(int slotCount, SlotThrottle throttle, Consumer<SlotRequest> threadFactory) {
+    SlotPool(int slotCount, boolean isSharedByRole, SlotThrottle throttle, Consumer<SlotRequest> threadFactory) {
+        this.isSharedByRole = isSharedByRole;
         this.slotCount = slotCount;
         this.threadFactory = threadFactory;
         freeSlotCount = slotCount;
@@ -56,12 +70,33 @@ final class SlotPool {
         return waitingCount;
     }
 
+    ResourceShare getShare(QueryTask task) {
+        return isSharedByRole ? task.getCpuShare() : ResourceShare.SYSTEM;
+    }
+
+    /** Returns whether the task's role has enough waiting requests to use every slot that it can get. */
+    boolean hasBacklog(QueryTask task) {
+        return waitingCounts.getOrDefault(getShare(task), 0) * waitingCounts.size() >= 2 * slotCount;
+    }
+
+    /** For the thread that adjusts the pools. */
     void setSlotCount(int newSlotCount) {
-        int addedCount;
-        synchronized (this) {
-            addedCount = newSlotCount - slotCount;
-            slotCount = newSlotCount;
-            freeSlotCount = freeSlotCount + Math.min(0, addedCount);
+        int addedCount = newSlotCount - slotCount;
+        slotCount = newSlotCount;
+        addFreeSlots(addedCount);
+    }
+
+    /** Replaces the slots of {@code threadCount} threads that cannot use them. For the thread that adjusts the pools. */
+    void setBlockedCount(int threadCount) {
+        addFreeSlots(threadCount - blockedCount);
+        blockedCount = threadCount;
+    }
+
+    private void addFreeSlots(int addedCount) {
+        if (addedCount < 0) {
+            synchronized (this) {
+                freeSlotCount = freeSlotCount + addedCount;
+            }
         }
         for (int index = 0; index < addedCount; index++) {
             releaseSlot();
@@ -79,8 +114,10 @@ final class SlotPool {
 
     /** Returns false if the request has already been granted. */
     synchronized boolean withdrawRequest(SlotRequest request) {
-        boolean wasWaiting = requests.remove(request);
-        publishQueue();
+        boolean wasWaiting = requests.removeElement(request.share, request);
+        if (wasWaiting) {
+            publishQueue(request, -1);
+        }
         return wasWaiting;
     }
 
@@ -119,13 +156,32 @@ final class SlotPool {
         if (countFreeSlots(task) < 0) {
             return true;
         }
+        ResourceShare share = getShare(task);
+        if (isSharedByRole && thread.unchargedNanos >= ROLE_TIME_SLICE_NANOS && chargeCpuTime(share, thread)) {
+            return true;
+        }
         SlotRequest first = firstRequest;
-        if (first == null || first.task == task) {
+        if (first == null || first.task == task || !first.share.equals(share)) {
             return false;
         }
         long delayNanos = task.getDelayNanos(this, nowNanos);
         boolean mayPreempt = first.delayNanos < delayNanos || nowNanos - thread.sliceStartNanos > TIME_SLICE_NANOS;
         return mayPreempt && first.deadlineNanos - nowNanos < delayNanos;
+    }
+
+    /** Charges the CPU time that {@code thread} has used, unless nothing waits. Returns whether it is now another role's turn. */
+    boolean chargeCpuTime(ResourceShare share, QueryThread thread) {
+        long cpuNanos = thread.unchargedNanos;
+        thread.unchargedNanos = 0;
+        if (!isSharedByRole || waitingCount == 0) {
+            return false;
+        }
+        synchronized (this) {
+            requests.chargeCost(share, cpuNanos);
+            SlotRequest first = requests.peekFirst();
+            firstRequest = first;
+            return first != null && requests.precedesShare(first.share, share);
+        }
     }
 
     /** Gives up the slot of a thread whose body has returned, and returns its next request, or null if it must end. */
@@ -184,18 +240,19 @@ final class SlotPool {
             freeSlotCount = freeSlotCount - 1;
             return true;
         }
-        requests.add(request);
-        publishQueue();
+        requests.addElement(request.share, request);
+        publishQueue(request, 1);
         return false;
     }
 
     private synchronized @Nullable SlotRequest pollRequestOrFreeSlot() {
-        if (requests.isEmpty() || countFreeSlots(requests.element().task) < 0) {
+        SlotRequest next = requests.peekFirst();
+        if (next == null || countFreeSlots(next.task) < 0) {
             freeSlotCount = freeSlotCount + 1;
             return null;
         }
-        SlotRequest next = requests.poll();
-        publishQueue();
+        requests.pollFirst();
+        publishQueue(next, -1);
         return next;
     }
 
@@ -203,9 +260,11 @@ final class SlotPool {
         return freeSlotCount + (task.isTiny() ? Math.min(TINY_TASK_SLOT_COUNT, maxSlotCount - slotCount) : 0);
     }
 
-    private void publishQueue() {
-        firstRequest = requests.peek();
-        waitingCount = requests.size();
+    private void publishQueue(SlotRequest changedRequest, int addedCount) {
+        waitingCounts.merge(
+                changedRequest.share, addedCount, (count, _) -> count + addedCount == 0 ? null : count + addedCount);
+        firstRequest = requests.peekFirst();
+        waitingCount = requests.getSize();
     }
 
     private void grantSlot(SlotRequest request) {

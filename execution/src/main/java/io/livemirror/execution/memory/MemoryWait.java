@@ -1,0 +1,160 @@
+package io.livemirror.execution.memory;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ThreadBudget;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's wait for memory that other roles hold. It can preempt their queries, whose gateways then start them again.
+ *
+ * <ul>
+ *   <li>If another role holds more than the waiting one would, the wait claims the memory that is released next, and soon preempts that role.
+ *   <li>Queries can wait for each other, also across nodes. So a wait preempts younger queries that use no CPU time. Age is the same on all
+ *       nodes and survives a restart, so the oldest query of a cycle continues.
+ * </ul>
+ */
+public final class MemoryWait {
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long PREEMPTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Preempting a query that has output rows can make it fail. */
+    private static final long STREAM_PREEMPTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long DEADLOCK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+    /** A query that has been preempted this often keeps its memory unless it is in a deadlock, so that it finishes. */
+    private static final int MAX_PREEMPTION_COUNT = 3;
+
+    private static final Comparator<MemoryHolder> AGE_ORDER = Comparator.<MemoryHolder>comparingLong(
+                    holder -> holder.getOwner().startMicros())
+            .thenComparingInt(holder -> holder.getOwner().share().roleId());
+
+    private final MemoryPool pool;
+    private final long startNanos = System.nanoTime();
+    private MemoryPool.Request request;
+    private Map<MemoryHolder, Long> sampledCostNanos = Map.of();
+    private long nextSampleNanos;
+
+    private MemoryWait(MemoryPool pool, MemoryPool.Request request) {
+        this.pool = pool;
+        this.request = request;
+    }
+
+    /** Returns false if {@code request} exceeds its own role's limits, or after the timeout. A thread that cannot wait is preempted. */
+    static boolean waitForReservation(MemoryPool pool, MemoryPool.Request request) {
+        if (!pool.fitsWithoutOtherRoles(request)) {
+            return false;
+        }
+        if (ThreadBudget.findCurrent() instanceof PooledThreadBudget budget) {
+            return budget.runMemoryWait(new MemoryWait(pool, request));
+        }
+        throw createPreemption();
+    }
+
+    /** Blocks, and returns whether the request is reserved. {@code waiter} is null on a session's thread. */
+    public boolean waitUntilReserved(@Nullable MemoryHolder waiter, Runnable cancellationCheck) {
+        try {
+            for (MemoryPool fullPool = pool.tryReserve(request);
+                    fullPool != null;
+                    fullPool = pool.tryReserve(request)) {
+                cancellationCheck.run();
+                long elapsedNanos = System.nanoTime() - startNanos;
+                if (elapsedNanos > TIMEOUT_NANOS || !pool.fitsWithoutOtherRoles(request)) {
+                    return false;
+                }
+                reclaimMemory(waiter, fullPool, elapsedNanos);
+                LockSupport.parkNanos(this, POLL_INTERVAL_NANOS);
+            }
+            return true;
+        } finally {
+            setClaim(false);
+        }
+    }
+
+    private void reclaimMemory(@Nullable MemoryHolder waiter, MemoryPool fullPool, long elapsedNanos) {
+        List<? extends MemoryHolder> holders = pool.listHolders().stream()
+                .filter(holder -> pool.selectPool(holder).competesWith(pool, fullPool) && getHeldBytes(holder) > 0)
+                .toList();
+        long largestRoleBytes =
+                holders.stream().mapToLong(this::getRoleBytes).max().orElse(0);
+        long requiredRoleBytes = pool.getOwnRoleBytes() + request.byteCount();
+        // Two queries that each need most of the memory would otherwise preempt each other in turn.
+        setClaim(largestRoleBytes > requiredRoleBytes
+                && (waiter == null || waiter.getOwner().preemptionCount() == 0));
+        long missingBytes = fullPool.getReservedBytes()
+                + request.byteCount()
+                - fullPool.computeMaxBytes(request, 0)
+                - holders.stream()
+                        .filter(MemoryHolder::isCancelled)
+                        .mapToLong(this::getHeldBytes)
+                        .sum();
+        if (missingBytes <= 0) {
+            return;
+        }
+        if (request.hasClaim()
+                && elapsedNanos >= PREEMPTION_DELAY_NANOS
+                && preemptYoungest(
+                        holders.stream()
+                                .filter(holder -> !holder.isCancelled()
+                                        && getRoleBytes(holder) > Math.max(requiredRoleBytes, largestRoleBytes / 2)
+                                        && holder.getOwner().preemptionCount() < MAX_PREEMPTION_COUNT
+                                        && (!holder.isStreaming() || elapsedNanos >= STREAM_PREEMPTION_DELAY_NANOS))
+                                .toList(),
+                        missingBytes)) {
+            return;
+        }
+        if (waiter != null && elapsedNanos >= nextSampleNanos) {
+            preemptYoungest(
+                    holders.stream()
+                            .filter(holder -> !holder.isCancelled()
+                                    && !holder.isStreaming()
+                                    && AGE_ORDER.compare(holder, waiter) > 0
+                                    && holder.getLocalCostNanos() == sampledCostNanos.getOrDefault(holder, -1L))
+                            .toList(),
+                    missingBytes);
+            sampledCostNanos =
+                    holders.stream().collect(Collectors.toMap(holder -> holder, MemoryHolder::getLocalCostNanos));
+            nextSampleNanos = elapsedNanos + DEADLOCK_INTERVAL_NANOS;
+        }
+    }
+
+    /** Preempts the youngest of the larger {@code candidates}, unless all of them together hold less than {@code missingBytes}. */
+    private boolean preemptYoungest(List<? extends MemoryHolder> candidates, long missingBytes) {
+        long heldBytes = candidates.stream().mapToLong(this::getHeldBytes).sum();
+        if (heldBytes < missingBytes) {
+            return false;
+        }
+        candidates.stream()
+                .filter(holder -> getHeldBytes(holder) >= heldBytes / candidates.size() / 2)
+                .max(AGE_ORDER)
+                .ifPresent(holder -> holder.cancel(createPreemption()));
+        return true;
+    }
+
+    private void setClaim(boolean hasClaim) {
+        if (hasClaim != request.hasClaim()) {
+            pool.addClaimedBytes(hasClaim ? request.byteCount() : -request.byteCount());
+            request = new MemoryPool.Request(request.byteCount(), false, request.isLarge(), hasClaim);
+        }
+    }
+
+    private long getHeldBytes(MemoryHolder holder) {
+        return pool.selectPool(holder).getReservedBytes();
+    }
+
+    private long getRoleBytes(MemoryHolder holder) {
+        return pool.selectPool(holder).getOwnRoleBytes();
+    }
+
+    private static LivemirrorException createPreemption() {
+        return new LivemirrorException(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "out of memory: the query's role holds more than its share, which another role needs");
+    }
+}
