@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param workspaces null while it is empty, as it is below feature level 3
  * @param reusedNames null if it is empty, as it is below feature level 3 and without a pushed source
  * @param indexes those of the mirrored tables; none below feature level 3
+ * @param resourceGroups ordered by id, without the default group while that has its initial settings
  */
 public record Catalog(
         long version,
@@ -43,7 +44,8 @@ public record Catalog(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Workspaces workspaces,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReusedNames reusedNames,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SecondaryIndex> indexes,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<NamedSnapshot> snapshots) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<NamedSnapshot> snapshots,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ResourceGroup> resourceGroups) {
     /** The name of the database and of its first administrator. */
     public static final String DEFAULT_NAME = "livemirror";
 
@@ -64,6 +66,7 @@ public record Catalog(
         bindings = Objects.requireNonNullElse(bindings, BindingRegistry.EMPTY);
         indexes = indexes == null ? List.of() : List.copyOf(indexes);
         snapshots = snapshots == null ? List.of() : List.copyOf(snapshots);
+        resourceGroups = resourceGroups == null ? List.of() : List.copyOf(resourceGroups);
     }
 
     /** Returns version 1 of a new cluster, with the default schema and an administrator that has no password. */
@@ -87,6 +90,7 @@ public record Catalog(
                 null,
                 null,
                 null,
+                List.of(),
                 List.of(),
                 List.of());
     }
@@ -159,6 +163,15 @@ public record Catalog(
 
     public @Nullable RoleDefinition findRole(String name) {
         return findFirst(roles.values(), role -> role.name().equals(name) && role.id() != RoleDefinition.PUBLIC_ID);
+    }
+
+    /** Returns all resource groups, starting with the default one. */
+    public List<ResourceGroup> listResourceGroups() {
+        List<ResourceGroup> groups = new ArrayList<>(resourceGroups);
+        if (groups.isEmpty() || groups.getFirst().id() != ResourceGroup.INITIAL_DEFAULT.id()) {
+            groups.addFirst(ResourceGroup.INITIAL_DEFAULT);
+        }
+        return groups;
     }
 
     public AccessControl getAccess() {

@@ -85,6 +85,7 @@ public record CatalogComparison(Catalog known, Catalog stored) {
         catalog.indexes().forEach(index -> objects.put("index \"" + index.name() + '"', index));
         catalog.roles().values().forEach(role -> objects.put("role \"" + role.name() + '"', role));
         catalog.snapshots().forEach(snapshot -> objects.put("snapshot \"" + snapshot.name() + '"', snapshot));
+        catalog.listResourceGroups().forEach(group -> objects.put("resource group \"" + group.name() + '"', group));
         catalog.schemaNames().forEach(name -> objects.put("schema \"" + name + '"', name));
         objects.put("the list of memberships, owners and schema privileges", catalog.getAccess());
         objects.put("the number of serving replicas", catalog.servingReplicaCount());

@@ -26,6 +26,7 @@ public final class CatalogEditor {
     private final SortedMap<Integer, NodeDefinition> nodes;
     private final List<SecondaryIndex> indexes;
     private final List<NamedSnapshot> snapshots;
+    private final SortedMap<Integer, ResourceGroup> resourceGroups = new TreeMap<>();
     private ClusterIdentity identity;
     private BindingRegistry bindings;
     private AccessControl access;
@@ -45,6 +46,7 @@ public final class CatalogEditor {
         nodes = new TreeMap<>(base.nodes());
         indexes = new ArrayList<>(base.indexes());
         snapshots = new ArrayList<>(base.snapshots());
+        base.resourceGroups().forEach(this::putResourceGroup);
         identity = base.identity();
         bindings = base.bindings();
         access = base.getAccess();
@@ -202,7 +204,7 @@ public final class CatalogEditor {
         roles.put(role.id(), role);
     }
 
-    /** Removes the table, source, view or role with {@code id}. */
+    /** Removes the table, source, view, role or resource group with {@code id}. */
     public void removeObject(int id) {
         TableDefinition table = tables.remove(id);
         sources.remove(id);
@@ -211,6 +213,13 @@ public final class CatalogEditor {
         roles.remove(id);
         workspaces = workspaces.withoutRelation(id);
         access = access.withoutObject(id);
+        resourceGroups.remove(id);
+        resourceGroups.replaceAll((_, group) -> group.withRole(id, false));
+    }
+
+    public void putResourceGroup(ResourceGroup group) {
+        resourceGroups.put(group.id(), group);
+        resourceGroups.remove(group.id(), ResourceGroup.INITIAL_DEFAULT);
     }
 
     public void putSnapshot(NamedSnapshot snapshot) {
@@ -324,6 +333,7 @@ public final class CatalogEditor {
                 indexes.stream()
                         .filter(index -> tables.containsKey(index.tableId()))
                         .toList(),
-                snapshots);
+                snapshots,
+                List.copyOf(resourceGroups.values()));
     }
 }

@@ -51,6 +51,7 @@ final class TestServer implements AutoCloseable {
 
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
     final CatalogService catalogService;
+    final QueryService queries;
     final TableFileCollector fileCollector;
     private final SqlService sqlService;
     private final int port;
@@ -78,7 +79,7 @@ final class TestServer implements AutoCloseable {
                 storage,
                 Throwable::printStackTrace));
         CatalogPropagator propagator = addService(CatalogPropagator.start(catalogService, transport));
-        QueryService queries = addService(QueryService.start(
+        queries = addService(QueryService.start(
                 QueryServiceOptions.createDefault(
                         SpillSpace.createUnlimited(directory.resolve("spill")), MEMORY_BYTES, MEMORY_BYTES, 4),
                 transport,

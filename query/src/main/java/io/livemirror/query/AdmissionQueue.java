@@ -1,64 +1,140 @@
 package io.livemirror.query;
 
+import io.livemirror.core.thread.FairQueue;
+import io.livemirror.core.thread.ResourceShare;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Limits how many queries a gateway runs at a time, separately for each class of cost, so that no query waits behind much
- * more expensive ones. Within a class, cheaper queries overtake for a bounded time. Thread-safe.
+ * more expensive ones. Within a class, roles take turns by their cost. Within a role, cheaper queries overtake for a bounded time. Thread-safe.
  */
 final class AdmissionQueue {
     /** A query lets a later one of half its cost go first for this long. */
     private static final long DELAY_PER_DOUBLING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** All roles together run this many times the queries of one. The first queries of further roles can double that. */
+    private static final int FULL_ROLE_COUNT = 3;
+
+    private static final long MIN_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final int maxRunningCount;
     private final List<CostClass> classes;
+    private long tickCount;
+
+    /** A role that runs queries in one class. */
+    private static final class RunningRole {
+        int runningCount;
+        long lastGrantTick;
+    }
 
     /** The queries that take less than {@code maxCostNanos} of CPU time on their busiest node. */
     private final class CostClass {
         final long maxCostNanos;
-        final int targetRunningCount;
+        final int runningCountPerRole;
         final int maxStalledTickCount;
         final Set<Permit> running = new LinkedHashSet<>();
-        final PriorityQueue<Permit> waiting =
-                new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos));
-        int stalledTickCount;
+        final Map<ResourceShare, RunningRole> runningRoles = new HashMap<>();
+        final FairQueue<Permit> waiting = new FairQueue<>(
+                0,
+                () -> new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos)));
+        long lastExtraGrantTick;
 
-        CostClass(long maxCostMillis, int targetRunningCount, int maxStalledTickCount) {
+        CostClass(long maxCostMillis, int runningCountPerRole, int maxStalledTickCount) {
             maxCostNanos = TimeUnit.MILLISECONDS.toNanos(maxCostMillis);
-            this.targetRunningCount = Math.min(targetRunningCount, maxRunningCount);
+            this.runningCountPerRole = Math.min(runningCountPerRole, maxRunningCount);
             this.maxStalledTickCount = maxStalledTickCount;
         }
 
-        void grantPermits(int runningCount) {
-            while (running.size() < runningCount && !waiting.isEmpty()) {
-                Permit next = waiting.remove();
-                running.add(next);
-                stalledTickCount = 0;
+        void grantPermits() {
+            boolean hasGranted = true;
+            while (hasGranted) {
+                hasGranted = grantFirst(this::hasRoomFor);
+            }
+        }
+
+        /** Admits one more query of a role that has started none for a while, so that a few very long queries cannot block it. */
+        void grantExtraPermit() {
+            long stalledTick = tickCount - maxStalledTickCount;
+            if (lastExtraGrantTick < stalledTick
+                    && running.size() < maxRunningCount
+                    && grantFirst(permit -> {
+                        RunningRole role = runningRoles.get(permit.share);
+                        return (role == null ? permit.requestTick : role.lastGrantTick) < stalledTick
+                                && !permit.isShortOfMemory.getAsBoolean();
+                    })) {
+                lastExtraGrantTick = tickCount;
+            }
+        }
+
+        boolean hasRoomFor(Permit permit) {
+            RunningRole role = runningRoles.get(permit.share);
+            int totalCount = Math.min(FULL_ROLE_COUNT * runningCountPerRole, maxRunningCount);
+            return role == null
+                    ? running.size() < 2 * totalCount
+                    : running.size() < totalCount && role.runningCount < runningCountPerRole;
+        }
+
+        boolean grantFirst(Predicate<Permit> isEligible) {
+            Permit next = waiting.pollFirst(isEligible);
+            if (next != null) {
+                waiting.chargeCost(next.share, Math.max(next.expectedCostNanos, MIN_CHARGED_NANOS));
+                addRunning(next);
                 next.isGranted = true;
                 next.grantListener.run();
+            }
+            return next != null;
+        }
+
+        void addRunning(Permit permit) {
+            permit.costClass = this;
+            running.add(permit);
+            RunningRole role = runningRoles.computeIfAbsent(permit.share, _ -> new RunningRole());
+            role.runningCount++;
+            role.lastGrantTick = tickCount;
+        }
+
+        void removeRunning(Permit permit) {
+            if (running.remove(permit)) {
+                runningRoles.computeIfPresent(permit.share, (_, role) -> --role.runningCount == 0 ? null : role);
             }
         }
     }
 
     /** One query's position in the queue, and then its right to run. */
     final class Permit {
+        private final ResourceShare share;
+        private final long requestTick = tickCount;
+        private final long expectedCostNanos;
         private final long deadlineNanos;
         private final LongSupplier measuredCostNanos;
+        private final BooleanSupplier isShortOfMemory;
         private final Runnable grantListener;
         private CostClass costClass;
         private volatile boolean isGranted;
 
-        private Permit(long expectedCostNanos, LongSupplier measuredCostNanos, Runnable grantListener) {
+        private Permit(
+                ResourceShare share,
+                long expectedCostNanos,
+                LongSupplier measuredCostNanos,
+                BooleanSupplier isShortOfMemory,
+                Runnable grantListener) {
             deadlineNanos = System.nanoTime()
                     + DELAY_PER_DOUBLING_NANOS
                             * (Long.SIZE - Long.numberOfLeadingZeros(TimeUnit.NANOSECONDS.toMillis(expectedCostNanos)));
             costClass = findClass(expectedCostNanos);
+            this.share = share;
+            this.expectedCostNanos = expectedCostNanos;
             this.measuredCostNanos = measuredCostNanos;
+            this.isShortOfMemory = isShortOfMemory;
             this.grantListener = grantListener;
         }
 
@@ -82,37 +158,42 @@ final class AdmissionQueue {
                 new CostClass(Long.MAX_VALUE, Math.max(2, threadCount / 8), 2 * QueryService.TICKS_PER_SECOND));
     }
 
-    /** Returns a permit that is granted now or later. {@code grantListener} runs when it is, and must not block. */
-    synchronized Permit requestPermit(long expectedCostNanos, LongSupplier measuredCostNanos, Runnable grantListener) {
-        Permit permit = new Permit(expectedCostNanos, measuredCostNanos, grantListener);
-        permit.costClass.waiting.add(permit);
-        permit.costClass.grantPermits(permit.costClass.targetRunningCount);
+    /**
+     * Returns a permit that is granted now or later. {@code grantListener} runs when it is, and must not block. While
+     * {@code isShortOfMemory} holds, the role gets no more than its usual number of permits.
+     */
+    synchronized Permit requestPermit(
+            ResourceShare share,
+            long expectedCostNanos,
+            LongSupplier measuredCostNanos,
+            BooleanSupplier isShortOfMemory,
+            Runnable grantListener) {
+        Permit permit = new Permit(share, expectedCostNanos, measuredCostNanos, isShortOfMemory, grantListener);
+        permit.costClass.waiting.addElement(share, permit);
+        permit.costClass.grantPermits();
         return permit;
     }
 
-    /**
-     * Moves the queries that have outgrown their class. A class in which no query has started for a while admits one more,
-     * so that a few very long queries cannot block it.
-     */
+    /** Moves the queries that have outgrown their class, and grants the permits that are due. */
     synchronized void onTick() {
+        tickCount++;
         for (CostClass costClass : classes) {
             for (Permit permit : List.copyOf(costClass.running)) {
                 long costNanos = permit.measuredCostNanos.getAsLong();
                 if (costNanos >= costClass.maxCostNanos) {
-                    costClass.running.remove(permit);
-                    permit.costClass = findClass(costNanos);
-                    permit.costClass.running.add(permit);
+                    costClass.removeRunning(permit);
+                    findClass(costNanos).addRunning(permit);
                 }
             }
-            costClass.grantPermits(costClass.targetRunningCount);
-            if (!costClass.waiting.isEmpty() && ++costClass.stalledTickCount > costClass.maxStalledTickCount) {
-                costClass.grantPermits(Math.min(costClass.running.size() + 1, maxRunningCount));
-            }
+            costClass.grantPermits();
+            costClass.grantExtraPermit();
         }
     }
 
     synchronized int getWaitingCount() {
-        return classes.stream().mapToInt(costClass -> costClass.waiting.size()).sum();
+        return classes.stream()
+                .mapToInt(costClass -> costClass.waiting.getSize())
+                .sum();
     }
 
     private CostClass findClass(long costNanos) {
@@ -124,7 +205,11 @@ final class AdmissionQueue {
     }
 
     private synchronized void releasePermit(Permit permit) {
-        (permit.isGranted ? permit.costClass.running : permit.costClass.waiting).remove(permit);
-        permit.costClass.grantPermits(permit.costClass.targetRunningCount);
+        if (permit.isGranted) {
+            permit.costClass.removeRunning(permit);
+        } else {
+            permit.costClass.waiting.removeElement(permit.share, permit);
+        }
+        permit.costClass.grantPermits();
     }
 }

@@ -9,6 +9,7 @@ import io.livemirror.execution.executor.NodeContext;
 import io.livemirror.execution.executor.QueryRuntime;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.scheduler.QueryTask;
@@ -56,10 +57,14 @@ final class FragmentWorker {
 
     void onStart(MessageType type, int gatewayNodeId, long fragmentId, ByteBuffer message) {
         boolean hasSmallInput = message.get() != 0;
-        boolean hasFreshnessLimit = message.get() != 0;
+        byte flags = message.get();
         int requestLength = message.getInt();
+        QueryTask task = node.scheduler()
+                .createTask(
+                        (flags & MessageType.FRESHNESS_LIMIT_FLAG) != 0,
+                        (flags & MessageType.OWNER_FLAG) != 0 ? QueryOwner.readFrom(message) : QueryOwner.SYSTEM);
         FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
-        MemoryReservation requestMemory = node.memory().createReservation();
+        MemoryReservation requestMemory = task.getMemory().createReservation();
         try {
             requestMemory.resize(
                     Math.max(0, requestLength - RowBuffer.UNRESERVED_BYTES), FragmentCodec.REQUEST_PURPOSE);
@@ -67,8 +72,8 @@ final class FragmentWorker {
             FragmentFailure.fromThrowable(e).sendTo(node.transport(), gatewayNodeId, fragmentId);
             return;
         }
-        WorkerFragment fragment = new WorkerFragment(
-                key, FragmentAssignment.readFrom(message), hasFreshnessLimit, requestLength, requestMemory);
+        WorkerFragment fragment =
+                new WorkerFragment(key, FragmentAssignment.readFrom(message), task, requestLength, requestMemory);
         fragments.put(key, fragment);
         if (hasSmallInput) {
             fragment.task.markSmallInput();
@@ -198,13 +203,13 @@ final class FragmentWorker {
         WorkerFragment(
                 FragmentKey key,
                 FragmentAssignment assignment,
-                boolean hasFreshnessLimit,
+                QueryTask task,
                 int requestLength,
                 MemoryReservation requestMemory) {
             this.requestMemory = requestMemory;
             this.key = key;
             this.assignment = assignment;
-            task = node.scheduler().createTask(hasFreshnessLimit);
+            this.task = task;
             sender = new ResultSender(node.transport(), key.gatewayNodeId, key.fragmentId, task);
             incompleteRequest = ByteBuffer.allocate(requestLength);
         }

@@ -16,6 +16,7 @@ import io.livemirror.execution.executor.GatewayServices;
 import io.livemirror.execution.executor.PlanExecutor;
 import io.livemirror.execution.executor.QueryRuntime;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.SplittingSink;
@@ -51,8 +52,7 @@ final class GatewayQuery {
     private final QueryRequest request;
     private final QueryTask task;
     private final ResultBuffer result;
-    private final AdmissionQueue admission;
-    private volatile AdmissionQueue.@Nullable Permit permit;
+    private final QueryAdmission admission;
     private long sampledCostNanos;
     private int blockedTickCount;
     private int gatherCount;
@@ -66,14 +66,31 @@ final class GatewayQuery {
             RemoteFragments remoteFragments,
             SnapshotChooser chooser,
             GatewaySnapshots snapshots,
-            QueryCosts costs) {}
+            QueryCosts costs,
+            GroupPermits groupPermits) {}
 
-    GatewayQuery(Services services, AdmissionQueue admission, QueryRequest request) {
+    GatewayQuery(Services services, AdmissionQueue queue, QueryRequest request, QueryOwner owner) {
         this.services = services;
-        this.admission = admission;
+
         this.request = request;
-        task = services.node.scheduler().createTask(request.snapshotOptions().hasStalenessLimit());
-        result = new ResultBuffer(task, services.node.memory().createReservation());
+        task = services.node.scheduler().createTask(request.snapshotOptions().hasStalenessLimit(), owner);
+        result = new ResultBuffer(task);
+        admission = new QueryAdmission(services.groupPermits, queue, task);
+    }
+
+    int getGroupId() {
+        return task.getOwner().share().groupId();
+    }
+
+    GroupLoad measureLoad() {
+        if (admission.isQueued()) {
+            return new GroupLoad(0, 1);
+        }
+        return task.getOwner().countsAsRunning() && !admission.isSuspended() ? new GroupLoad(1, 0) : GroupLoad.NONE;
+    }
+
+    void onTick() {
+        admission.onTick(!result.hasSpace() && task.isWaitingForSignal());
     }
 
     QueryResult getResult() {
@@ -107,12 +124,12 @@ final class GatewayQuery {
                 }
                 result.cancel(error);
             } finally {
-                releasePermit();
-                if (permit != null && permit.isGranted()) {
+                completionListener.run();
+                admission.releasePermits();
+                if (admission.hasEnteredCostClass()) {
                     services.costs.recordCost(request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
                 }
                 streamedSnapshot = null;
-                completionListener.run();
                 suspendedOrEnded.countDown();
             }
         };
@@ -129,11 +146,12 @@ final class GatewayQuery {
     /** Ends the query for its client at once, although its threads may stay blocked. */
     void abandonQuery(LivemirrorException cause) {
         result.cancel(cause);
-        releasePermit();
+        admission.releasePermits();
     }
 
     private @Nullable PlanStatistics executeQuery() {
         task.throwIfCancelled();
+        admission.waitForGroup();
         // The plan also exists folded, and encoded for other nodes.
         ThreadBudget.holdBytes(3 * PlanNodes.estimateRetainedBytes(request.plan()));
         PlanNodes.visitNodes(request.plan(), node -> {
@@ -257,37 +275,15 @@ final class GatewayQuery {
 
     /** Returns whether the query had to wait. */
     private boolean waitForAdmission() {
-        if (permit != null) {
-            return false;
-        }
-        permit = admission.requestPermit(
-                services.costs.predictCostNanos(
-                        request.plan(),
-                        request.isAggregateCacheEnabled(),
-                        scan -> KeyLookups.isLookup(
-                                        scan,
-                                        request.catalog()
-                                                .listIndexedColumnIds(
-                                                        scan.table().id()))
-                                ? 0
-                                : request.estimatedRowCounts()
-                                        .applyAsLong(scan.table().id())),
-                task::getCostNanos,
-                task::signalWaiters);
-        boolean mustWait = !permit.isGranted();
-        long startNanos = mustWait ? System.nanoTime() : 0;
-        try {
-            task.waitUntil(permit::isGranted);
-        } finally {
-            task.recordQueuedTime(mustWait ? System.nanoTime() - startNanos : 0);
-        }
-        return mustWait;
-    }
-
-    private void releasePermit() {
-        if (permit != null) {
-            permit.release();
-        }
+        return admission.waitForCostClass(() -> services.costs.predictCostNanos(
+                request.plan(),
+                request.isAggregateCacheEnabled(),
+                scan -> KeyLookups.isLookup(
+                                scan,
+                                request.catalog()
+                                        .listIndexedColumnIds(scan.table().id()))
+                        ? 0
+                        : request.estimatedRowCounts().applyAsLong(scan.table().id())));
     }
 
     private @Nullable PlanStatistics executePlan(@Nullable QuerySnapshot snapshot) {
@@ -343,10 +339,11 @@ final class GatewayQuery {
     private void outputPart(List<DataType> types, Batch batch, long byteCount, long retainedBytes) {
         if (!result.hasSpace()) {
             // From here the client sets the pace, and an idle cursor must not keep other queries out.
-            releasePermit();
+            admission.releaseCostPermit();
             suspendedOrEnded.countDown();
         }
         task.waitForConsumer(retainedBytes, result::hasSpace);
+        admission.waitForGroup();
         ThreadBudget.reserveForVector(byteCount, 2);
         BatchBuilder copy = new BatchBuilder(types, batch.rowCount());
         copy.appendAll(batch);

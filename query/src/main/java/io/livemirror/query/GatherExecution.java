@@ -141,7 +141,7 @@ final class GatherExecution {
         this.fragment = fragment;
         this.context = context;
         sinks = new SinkPool(sinkFactory);
-        requestMemory = node.memory().createReservation();
+        requestMemory = runtime.task().getMemory().createReservation();
         isStage = PlanNodes.hasExchange(fragment.plan());
         isSmall = !isStage
                 && (query.isCheap || fragment.broadcasts().isEmpty())

@@ -40,7 +40,11 @@ enum MessageType implements WireConstant {
     /** Those fields, the index of a stream, the number and the length of a batch, and its next bytes. */
     EXCHANGE_DATA(21),
     /** Those fields, and the index of a stream to which the sender adds no more batches. */
-    EXCHANGE_END(22);
+    EXCHANGE_END(22),
+    /** To the {@link PermitCoordinator}: all permits of a gateway. Needs feature level 3. */
+    PERMITS(40),
+    /** To a gateway: the ids of its granted permits. */
+    GRANTS(41);
 
     private static final List<MessageType> CONSTANTS = List.of(values());
 
@@ -51,6 +55,11 @@ enum MessageType implements WireConstant {
     static final int COST_TAG = -3;
     /** The tag of a long row's batch, a number for the row, the length of the batch, and its next bytes. */
     static final int ROW_SLICE_TAG = -4;
+
+    /** Bits of the second byte of a {@link #START}. At feature level 3, the query's owner follows the length of the request. */
+    static final int FRESHNESS_LIMIT_FLAG = 1;
+
+    static final int OWNER_FLAG = 2;
 
     static final byte RUNNING_STATE = 0;
     static final byte COMPLETE_STATE = 1;

@@ -2,7 +2,10 @@ package io.livemirror.query;
 
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.QueryOwner;
+import io.livemirror.execution.memory.RoleMemories;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /** Runs plans over the cluster, each at one snapshot. Thread-safe. */
@@ -16,8 +19,14 @@ public interface QueryGateway {
     /** Returns the snapshots that are pinned on this node by a lease. Short queries do not take one. */
     List<PinStatus> listPins();
 
-    /** Returns the node's budget for queries, against which sessions reserve their long values too. */
+    /** Returns the node's budget for queries. */
     MemoryPool getMemoryPool();
+
+    /** Returns a role's part of that budget, against which its sessions reserve their long values too. */
+    RoleMemories.RoleMemory getRoleMemory(QueryOwner owner);
+
+    /** Counts this gateway's queries by the id of their resource group. */
+    Map<Integer, GroupLoad> measureGroupLoads();
 
     /** Returns the oldest definition version with which a transaction or cursor holds {@code timestampMicros}, if any does. */
     OptionalLong findLeasedDefinitionVersion(long timestampMicros);

@@ -70,7 +70,7 @@ record QueryNode(
             boolean isAnalyzed) {
         return new QueryRuntime(
                 task,
-                memory.createChild(memoryLimitBytes > 0 ? memoryLimitBytes : options.queryMemoryBytes()),
+                task.getMemory().createChild(memoryLimitBytes > 0 ? memoryLimitBytes : options.queryMemoryBytes()),
                 options.spillSpace(),
                 context,
                 isAggregateCacheEnabled,

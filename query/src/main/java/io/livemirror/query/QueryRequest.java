@@ -4,6 +4,7 @@ import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.snapshot.SnapshotOptions;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.plan.PlanNode;
 import java.util.List;
 import java.util.function.Function;
@@ -36,7 +37,9 @@ public record QueryRequest(
         long memoryLimitBytes,
         int processId,
         boolean isAnalyzed,
-        long stripeRowCount) {
+        long stripeRowCount,
+        QueryOwner owner) {
+    /** Creates an internal query, which belongs to no role. */
     public QueryRequest(
             PlanNode plan,
             Catalog catalog,
@@ -61,6 +64,7 @@ public record QueryRequest(
                 memoryLimitBytes,
                 processId,
                 isAnalyzed,
-                0);
+                0,
+                QueryOwner.SYSTEM);
     }
 }

@@ -12,6 +12,8 @@ import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.QueryOwner;
+import io.livemirror.execution.memory.RoleMemories;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scheduler.QueryScheduler;
@@ -22,6 +24,7 @@ import io.livemirror.protocol.transport.Transport;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +32,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +56,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private int fullDiskTickCount;
     private final GatewayQuery.Services services;
     private final FragmentWorker worker;
+    private final PermitCoordinator permitCoordinator;
     private final IndexMaintainer indexMaintainer;
     // Separate queues keep a burst of scans from delaying dashboards.
     private final AdmissionQueue freshAdmission;
@@ -90,7 +95,9 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new RemoteFragments(node, timer),
                 new SnapshotChooser(node, Clock.SYSTEM),
                 new GatewaySnapshots(node),
-                new QueryCosts());
+                new QueryCosts(),
+                new GroupPermits(node.transport(), catalogs::getCatalog));
+        permitCoordinator = new PermitCoordinator(node.transport());
         worker = new FragmentWorker(node);
         indexMaintainer = new IndexMaintainer(catalogs, stores);
         freshAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
@@ -115,18 +122,22 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     @Override
     public QueryResult startQuery(QueryRequest request) {
+        return new PreemptibleResult(request.owner(), owner -> startAttempt(request, owner));
+    }
+
+    private QueryResult startAttempt(QueryRequest request, QueryOwner owner) {
         return QueryTask.canRunOnCaller()
                         && request.transactionSnapshot() == null
                         && services.costs().mayRunOnCaller(request.plan(), request.isAggregateCacheEnabled())
                 ? new CallerRunResult(
-                        new GatewayQuery(services, chooseAdmission(request), request),
+                        new GatewayQuery(services, chooseAdmission(request), request, owner),
                         queries,
-                        () -> startOnQueryThread(request))
-                : startOnQueryThread(request);
+                        () -> startOnQueryThread(request, owner))
+                : startOnQueryThread(request, owner);
     }
 
-    private QueryResult startOnQueryThread(QueryRequest request) {
-        GatewayQuery query = new GatewayQuery(services, chooseAdmission(request), request);
+    private QueryResult startOnQueryThread(QueryRequest request, QueryOwner owner) {
+        GatewayQuery query = new GatewayQuery(services, chooseAdmission(request), request, owner);
         queries.add(query);
         query.start(() -> queries.remove(query));
         return query.getResult();
@@ -189,6 +200,17 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         return node.memory();
     }
 
+    @Override
+    public RoleMemories.RoleMemory getRoleMemory(QueryOwner owner) {
+        return node.scheduler().getRoleMemory(owner);
+    }
+
+    @Override
+    public Map<Integer, GroupLoad> measureGroupLoads() {
+        return queries.stream()
+                .collect(Collectors.toMap(GatewayQuery::getGroupId, GatewayQuery::measureLoad, GroupLoad::addLoad));
+    }
+
     /** Returns the heap bytes that the queries and fragments on this node have reserved. */
     public long getReservedMemoryBytes() {
         return node.memory().getReservedBytes();
@@ -196,9 +218,9 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     /** Returns how many queries of this gateway wait for admission. */
     public int getQueuedQueryCount() {
-        return cachedAdmission.getWaitingCount()
-                + freshAdmission.getWaitingCount()
-                + defaultAdmission.getWaitingCount();
+        return measureGroupLoads().values().stream()
+                .mapToInt(GroupLoad::queuedCount)
+                .sum();
     }
 
     public long getSpilledBytes() {
@@ -223,6 +245,9 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             services.remoteFragments().onTick();
             worker.onTick();
             failQueriesOnStalledDisk();
+            queries.forEach(GatewayQuery::onTick);
+            services.groupPermits().onTick();
+            permitCoordinator.onTick();
             cachedAdmission.onTick();
             freshAdmission.onTick();
             defaultAdmission.onTick();
@@ -268,6 +293,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 case CHUNK, CREDIT, POLL, CANCEL -> worker.onMessage(type, senderNodeId, id, message);
                 case EXCHANGE_STATUS, EXCHANGE_DATA, EXCHANGE_END ->
                     worker.onExchangeMessage(type, senderNodeId, id, message);
+                case PERMITS -> permitCoordinator.onPermits(senderNodeId, message);
+                case GRANTS -> services.groupPermits().onGrants(senderNodeId, message);
                 case RESULT, FAILURE, CHUNK_REQUEST ->
                     services.remoteFragments().onMessage(type, senderNodeId, id, message);
             }

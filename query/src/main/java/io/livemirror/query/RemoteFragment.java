@@ -1,6 +1,7 @@
 package io.livemirror.query;
 
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
 import java.nio.ByteBuffer;
@@ -85,13 +86,17 @@ final class RemoteFragment {
         return progress;
     }
 
-    void sendStart(FragmentAssignment assignment) {
+    void sendStart(FragmentAssignment assignment, boolean sendsOwner) {
         UUID cacheKey = request.cachingNodeIds().contains(nodeId) ? request.cacheKey() : null;
         ByteBuffer header = (cacheKey == null ? MessageType.START : MessageType.START_CACHED)
-                .createMessage(id, 2 + Integer.BYTES)
+                .createMessage(id, 2 + Integer.BYTES + QueryOwner.ENCODED_BYTES)
                 .put((byte) (group.getTask().hasSmallInput() ? 1 : 0))
-                .put((byte) (group.getTask().hasFreshnessLimit() ? 1 : 0))
+                .put((byte) ((group.getTask().hasFreshnessLimit() ? MessageType.FRESHNESS_LIMIT_FLAG : 0)
+                        | (sendsOwner ? MessageType.OWNER_FLAG : 0)))
                 .putInt(request.content().limit());
+        if (sendsOwner) {
+            group.getTask().getOwner().writeTo(header);
+        }
         ByteBuffer body = cacheKey == null
                 ? sliceChunk(0)
                 : ByteBuffer.allocate(2 * Long.BYTES)

@@ -64,7 +64,7 @@ final class RemoteFragments {
                 new RemoteFragment(node.transport(), nodeId, fragmentId, request, group, tickCount.get(), timeoutTicks);
         group.recordStart();
         fragments.put(fragmentId, fragment);
-        fragment.sendStart(assignment);
+        fragment.sendStart(assignment, node.catalogs().getCatalog().features().hasLevel3());
         return fragment;
     }
 

@@ -29,7 +29,7 @@ final class ResultBuffer implements QueryResult {
 
     private final QueryTask task;
     private final Deque<Entry> entries = new ArrayDeque<>();
-    private final MemoryReservation reservation;
+
     private volatile long queuedBytes;
     private volatile long capacityBytes = QueryTask.MIN_STREAM_BUFFER_BYTES;
     private long addedBytes;
@@ -40,10 +40,9 @@ final class ResultBuffer implements QueryResult {
     private volatile OptionalLong snapshotTimestamp = OptionalLong.empty();
     private PlanStatistics statistics = _ -> Map.of();
 
-    private record Entry(Batch batch, long byteCount) {}
+    private record Entry(Batch batch, long byteCount, MemoryReservation memory) {}
 
-    ResultBuffer(QueryTask task, MemoryReservation reservation) {
-        this.reservation = reservation;
+    ResultBuffer(QueryTask task) {
         this.task = task;
     }
 
@@ -53,14 +52,23 @@ final class ResultBuffer implements QueryResult {
     }
 
     /** Adds a batch that the buffer then owns. The caller first waits until it {@link #hasSpace}. */
-    synchronized void addBatch(Batch batch, long byteCount) {
-        if (failure == null) {
-            reservation.resize(
-                    Math.max(0, queuedBytes + byteCount - UNRESERVED_BYTES), "a result that its client has not read");
+    void addBatch(Batch batch, long byteCount) {
+        // This can wait, and must not block a cancellation meanwhile.
+        MemoryReservation memory = task.getMemory().createReservation();
+        memory.resize(
+                Math.clamp(queuedBytes + byteCount - UNRESERVED_BYTES, 0, byteCount),
+                "a result that its client has not read");
+        addEntry(batch, byteCount, memory);
+    }
+
+    private synchronized void addEntry(Batch batch, long byteCount, MemoryReservation memory) {
+        if (failure != null) {
+            memory.close();
+        } else {
             addedBytes += byteCount;
 
             capacityBytes = Math.max(capacityBytes, task.computeStreamBufferBytes(addedBytes, MAX_CAPACITY_BYTES));
-            entries.add(new Entry(batch, byteCount + BATCH_OVERHEAD_BYTES));
+            entries.add(new Entry(batch, byteCount + BATCH_OVERHEAD_BYTES, memory));
             queuedBytes = queuedBytes + byteCount + BATCH_OVERHEAD_BYTES;
             hasOutput = true;
             notifyAll();
@@ -115,7 +123,7 @@ final class ResultBuffer implements QueryResult {
         }
         long previousBytes = queuedBytes;
         queuedBytes = previousBytes - entry.byteCount;
-        reservation.tryResize(Math.clamp(queuedBytes - UNRESERVED_BYTES, 0, reservation.getReservedBytes()));
+        entry.memory.close();
         if (previousBytes > QueryTask.MIN_STREAM_BUFFER_BYTES && hasSpace()) {
             task.signalWaiters();
         }
@@ -138,8 +146,8 @@ final class ResultBuffer implements QueryResult {
     public synchronized void cancel(LivemirrorException cause) {
         if (failure == null) {
             failure = cause;
+            entries.forEach(entry -> entry.memory.close());
             entries.clear();
-            reservation.close();
             task.cancel(cause);
             notifyAll();
         }

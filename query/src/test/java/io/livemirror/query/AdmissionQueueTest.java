@@ -2,6 +2,9 @@ package io.livemirror.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.thread.ResourceShare;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,7 +15,7 @@ class AdmissionQueueTest {
     private final AdmissionQueue queue = new AdmissionQueue(3, 1);
 
     private AdmissionQueue.Permit requestPermit(long expectedNanos, long measuredNanos) {
-        return queue.requestPermit(expectedNanos, () -> measuredNanos, () -> {});
+        return queue.requestPermit(ResourceShare.SYSTEM, expectedNanos, () -> measuredNanos, () -> false, () -> {});
     }
 
     @Test
@@ -28,6 +31,39 @@ class AdmissionQueueTest {
         first.release();
         assertThat(cheaper.isGranted()).isTrue();
         assertThat(expensive.isGranted()).isFalse();
+    }
+
+    @Test
+    void admitsAnotherRoleBesideABacklog() {
+        IntStream.range(0, 40).forEach(_ -> requestPermit(SCAN_NANOS, 0));
+        assertThat(queue.requestPermit(new ResourceShare(1, 0, 100, 7), SCAN_NANOS, () -> 0, () -> false, () -> {})
+                        .isGranted())
+                .isTrue();
+    }
+
+    @Test
+    void boundsTheQueriesOfManyRolesAndServesEachBeforeAnyRunsTwice() {
+        List<Integer> grantedIndexes = new ArrayList<>();
+        List<AdmissionQueue.Permit> permits = IntStream.range(0, 1200)
+                .mapToObj(index -> queue.requestPermit(
+                        new ResourceShare(1, 0, 100, index % 600),
+                        SCAN_NANOS,
+                        () -> 0,
+                        () -> false,
+                        () -> grantedIndexes.add(index)))
+                .toList();
+        assertThat(grantedIndexes).hasSize(6);
+        IntStream.range(0, 1200)
+                .forEach(index -> permits.get(grantedIndexes.get(index)).release());
+        assertThat(grantedIndexes.subList(0, 600)).allMatch(index -> index < 600);
+    }
+
+    @Test
+    void admitsNoExtraQueryOfARoleThatIsShortOfMemory() {
+        IntStream.range(0, 5)
+                .forEach(_ -> queue.requestPermit(ResourceShare.SYSTEM, SCAN_NANOS, () -> 0, () -> true, () -> {}));
+        IntStream.range(0, 100).forEach(_ -> queue.onTick());
+        assertThat(queue.getWaitingCount()).isEqualTo(3);
     }
 
     @Test

@@ -494,7 +494,12 @@ final class QueryRunner {
                 state.settings.getValue(Settings.AGGREGATE_CACHE),
                 state.settings.getValue(Settings.QUERY_MEMORY_LIMIT),
                 state.activity.getProcessId(),
-                isAnalyzed);
+                isAnalyzed,
+                0,
+                state.memory
+                        .getResources()
+                        .createOwner(plan.query.reads().stream()
+                                .anyMatch(read -> read.relation() instanceof Relation.MirroredTable)));
         state.service.environment.connectors().checkQuery(request);
         return state.service.environment.gateway().startQuery(request);
     }

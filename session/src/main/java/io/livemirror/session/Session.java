@@ -270,7 +270,14 @@ public final class Session implements AutoCloseable {
     }
 
     private void startStatement(ParsedStatement parsed) {
-        state.activity.startStatement(formatPublicText(parsed), state.settings.getValue(Settings.STATEMENT_TIMEOUT));
+        SessionResources resources = state.resolveResources();
+        state.memory.setResources(resources);
+        long settingMicros = state.settings.getValue(Settings.STATEMENT_TIMEOUT);
+        long timeoutMicros = resources.limitTimeoutMicros(parsed.statement(), settingMicros);
+        state.activity.startStatement(
+                formatPublicText(parsed),
+                timeoutMicros,
+                timeoutMicros == settingMicros ? null : resources.group().name());
     }
 
     private void finishStatement(StatementTrace trace) {

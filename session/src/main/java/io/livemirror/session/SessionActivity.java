@@ -24,6 +24,7 @@ public final class SessionActivity {
     private final long connectedMicros;
     private volatile long deadlineNanos = NO_DEADLINE;
     private boolean isRunning;
+    private @Nullable String timeoutGroupName;
     private boolean isInTransaction;
     private String applicationName = "";
     private String statementText = "";
@@ -87,7 +88,9 @@ public final class SessionActivity {
         terminator.run();
     }
 
-    synchronized void startStatement(String text, long timeoutMicros) {
+    /** {@code groupName} is the resource group that imposes the timeout, or null if the session has set it. */
+    synchronized void startStatement(String text, long timeoutMicros, @Nullable String groupName) {
+        timeoutGroupName = groupName;
         isRunning = true;
         // An idle session would otherwise retain its last statement, which is no longer reserved.
         statementText = truncateText(text);
@@ -147,7 +150,12 @@ public final class SessionActivity {
             synchronized (this) {
                 if (nowNanos >= deadlineNanos) {
                     cancelStatement(new LivemirrorException(
-                            SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
+                            SqlState.QUERY_CANCELED,
+                            "canceling statement due to statement timeout"
+                                    + (timeoutGroupName == null
+                                            ? ""
+                                            : " (max_execution_time of resource group \"%s\")"
+                                                    .formatted(timeoutGroupName))));
                     deadlineNanos = NO_DEADLINE;
                 }
             }

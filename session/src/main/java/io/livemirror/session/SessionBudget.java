@@ -1,6 +1,7 @@
 package io.livemirror.session;
 
 import io.livemirror.execution.memory.HeapGuard;
+import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.PooledThreadBudget;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -25,8 +26,8 @@ final class SessionBudget extends PooledThreadBudget {
     private long accountedCpuNanos;
     private long requestCpuNanos;
 
-    SessionBudget(SqlService service, SessionActivity activity) {
-        super(service.environment.gateway().getMemoryPool());
+    SessionBudget(SqlService service, SessionActivity activity, MemoryPool pool) {
+        super(pool);
         this.activity = activity;
         sharedCoresFreeNanos = service.sharedCoresFreeNanos;
     }

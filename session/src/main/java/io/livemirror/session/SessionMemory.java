@@ -1,6 +1,7 @@
 package io.livemirror.session;
 
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.RoleMemories;
 
 /**
  * Accounts for the heap that one session's messages, syntax trees and parameters take, so that no client can exhaust the
@@ -19,16 +20,30 @@ public final class SessionMemory {
     /** The bytes beyond the allowance. */
     private final MemoryReservation pooledMemory;
     /** Planning is brief, so it uses the larger budget of queries. */
-    private final MemoryReservation planningMemory;
+    private MemoryReservation planningMemory;
+
+    private SessionResources resources;
 
     private long reservedBytes;
     private long requestBytes;
     private long retainedBytes;
 
-    SessionMemory(SqlService service, SessionActivity activity) {
-        budget = new SessionBudget(service, activity);
-        pooledMemory = service.memoryPool.createReservation();
-        planningMemory = service.environment.gateway().getMemoryPool().createReservation();
+    SessionMemory(SqlService service, SessionActivity activity, SessionResources loginResources) {
+        resources = loginResources;
+        RoleMemories.RoleMemory memory = loginResources.getMemory();
+        budget = new SessionBudget(service, activity, memory.getPool());
+        pooledMemory = memory.createSessionReservation();
+        planningMemory = memory.getPool().createReservation();
+    }
+
+    SessionResources getResources() {
+        return resources;
+    }
+
+    /** Sets the account of the next statement. What the session keeps between statements stays with its login role. */
+    void setResources(SessionResources newResources) {
+        resources = newResources;
+        budget.setPool(newResources.getMemory().getPool());
     }
 
     /** Reserves a message and its decoded copy until {@link #finishRequest}. */
@@ -48,6 +63,8 @@ public final class SessionMemory {
     /** Reserves what parsing and planning {@code sql} needs, until {@link #finishRequest}. */
     void reservePlanning(String sql) {
         if (sql.length() > SMALL_REQUEST_LENGTH) {
+            planningMemory.close();
+            planningMemory = resources.getMemory().getPool().createReservation();
             planningMemory.resize(
                     countTokens(sql) * PLANNING_BYTES_PER_TOKEN + 4L * sql.length(), "planning the statement");
         }

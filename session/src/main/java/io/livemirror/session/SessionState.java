@@ -40,9 +40,9 @@ final class SessionState {
         this.activity = activity;
         this.receiver = receiver;
         this.sessionRoleId = role.id();
-        this.memory = new SessionMemory(service, activity);
+        this.memory = new SessionMemory(service, activity, SessionResources.resolve(service, role.id(), role.id()));
         this.objects = new SessionObjects(memory);
-        this.transaction = new Transaction(service, settings, objects, activity, this::sendWarning);
+        this.transaction = new Transaction(service, settings, objects, activity, memory, this::sendWarning);
         role.settings().forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
         initialSettings.forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
         getCurrentRole();
@@ -64,6 +64,13 @@ final class SessionState {
     /** Returns the role whose rights apply. They are read anew each time, so a REVOKE affects open sessions. */
     RoleDefinition getCurrentRole() {
         return getAuthorization().currentRole();
+    }
+
+    /** Looks up the resource group for the next statement, which also works after the session's role has been dropped. */
+    SessionResources resolveResources() {
+        RoleDefinition role =
+                findRole(service.environment.catalogService().getCatalog(), settings.getValue(Settings.ROLE));
+        return SessionResources.resolve(service, sessionRoleId, role == null ? sessionRoleId : role.id());
     }
 
     Authorization getAuthorization() {

@@ -30,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 /** A session's own view of the writable tables: its temporary tables, the snapshot of its transaction, and the files that it uses. */
 final class SessionTables implements AutoCloseable {
     private final SqlEnvironment environment;
+    private final SessionMemory memory;
     private final FileLease lease;
     private Map<Integer, WritableTable> temporaryTables = Map.of();
     private @Nullable Workspaces snapshot;
 
-    SessionTables(SqlEnvironment environment) {
+    SessionTables(SqlEnvironment environment, SessionMemory memory) {
+        this.memory = memory;
         this.environment = environment;
         lease = environment.tableFiles().openLease();
     }
@@ -95,7 +97,7 @@ final class SessionTables implements AutoCloseable {
                 lease,
                 table.getSchema(),
                 table.formatFileTag(),
-                environment.gateway().getMemoryPool(),
+                memory.getResources().getMemory().getPool(),
                 quotaCheck);
     }
 

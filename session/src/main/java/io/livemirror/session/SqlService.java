@@ -10,7 +10,6 @@ import io.livemirror.definition.ddl.SourceFinisher;
 import io.livemirror.definition.ddl.SourceStatements;
 import io.livemirror.definition.relation.MetadataCache;
 import io.livemirror.definition.relation.ViewBindings;
-import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.sql.planner.CachingQueryPlanner;
 import io.livemirror.sql.planner.QueryPlanner;
@@ -41,8 +40,7 @@ public final class SqlService implements AutoCloseable {
     final QueryPlanner planner = new CachingQueryPlanner();
     final DefinitionHistory definitionHistory = new DefinitionHistory();
     final MetadataCache metadataCache = new MetadataCache();
-    /** The part of the budget of queries that messages, prepared statements and portals may hold. */
-    final MemoryPool memoryPool;
+
     /** When the cores that {@link SessionBudget}s share will have paid for the CPU time used so far. */
     final AtomicLong sharedCoresFreeNanos = new AtomicLong(System.nanoTime());
 
@@ -71,8 +69,7 @@ public final class SqlService implements AutoCloseable {
             }
         });
         environment.catalogService().addListener(definitionHistory::addCatalog);
-        MemoryPool queryMemory = environment.gateway().getMemoryPool();
-        memoryPool = queryMemory.createChild(queryMemory.getLimitBytes() * 3 / 10);
+
         registry = new SessionRegistry(environment.transport().getLocalNodeId(), environment.clock());
 
         NodeReporter reporter = new NodeReporter(environment, registry);
@@ -200,7 +197,8 @@ public final class SqlService implements AutoCloseable {
             String script,
             int maxRowCount,
             Function<ScriptOutcome, T> encoder) {
-        try (MemoryReservation memory = memoryPool.createReservation()) {
+        try (MemoryReservation memory =
+                SessionResources.resolve(this, role.id(), role.id()).getMemory().createSessionReservation()) {
             return encoder.apply(collectResults(role, settings, script, maxRowCount, memory));
         }
     }

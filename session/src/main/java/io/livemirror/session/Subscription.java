@@ -52,7 +52,8 @@ final class Subscription {
         this.query = query;
         this.columns = columns;
         this.intervalNanos = intervalNanos;
-        current = new ResultVersion(columns, state.service.environment.gateway().getMemoryPool());
+        current = new ResultVersion(
+                columns, state.memory.getResources().getMemory().getPool());
         previous = current;
     }
 
@@ -153,7 +154,8 @@ final class Subscription {
         }
         runNanos = System.nanoTime();
         previous = current;
-        current = new ResultVersion(columns, state.service.environment.gateway().getMemoryPool());
+        current = new ResultVersion(
+                columns, state.memory.getResources().getMemory().getPool());
         try (RowSource rows = state.transaction.callAtCurrentTime(query)) {
             for (Batch batch = rows.readBatch(Long.MAX_VALUE); batch != null; batch = rows.readBatch(Long.MAX_VALUE)) {
                 current.addRows(batch.keepLeadingColumns(columns.size()));

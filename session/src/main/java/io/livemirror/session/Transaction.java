@@ -72,10 +72,11 @@ final class Transaction {
             SessionSettings settings,
             SessionObjects objects,
             SessionActivity activity,
+            SessionMemory memory,
             BiConsumer<SqlState, String> warnings) {
         this.indexBuilds = new IndexBuildWait(service, activity);
         this.service = service;
-        this.tables = new SessionTables(service.environment);
+        this.tables = new SessionTables(service.environment, memory);
         this.settings = settings;
         this.objects = objects;
         this.warnings = warnings;

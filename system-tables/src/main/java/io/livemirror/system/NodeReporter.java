@@ -80,7 +80,8 @@ public final class NodeReporter {
                 environment.resources().storageMemory().get(),
                 sessions.getSessionCount(),
                 environment.resources().stores().getStores().size(),
-                environment.catalogService().getCatalog().version());
+                environment.catalogService().getCatalog().version(),
+                environment.gateway().measureGroupLoads());
     }
 
     public static @Nullable Long readAnonymousMemoryBytes() {

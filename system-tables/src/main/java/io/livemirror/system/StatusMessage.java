@@ -3,6 +3,7 @@ package io.livemirror.system;
 import io.livemirror.catalog.SecondaryIndex;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.connector.spi.ConnectorStatus;
+import io.livemirror.query.GroupLoad;
 import io.livemirror.storage.IndexProgress;
 import io.livemirror.storage.TableStatistics;
 import io.livemirror.storage.memory.MemoryUsage;
@@ -58,7 +59,10 @@ record StatusMessage(
     /** One replica's part of a secondary index. */
     record IndexReport(SecondaryIndex index, int sourceId, IndexProgress progress) {}
 
-    /** A node's process. {@code anonymousMemoryBytes} is null where the operating system does not report it. */
+    /**
+     * A node's process. {@code anonymousMemoryBytes} is null where the operating system does not report it, and {@code loadsByGroupId} from
+     * release 0.4.0.
+     */
     record NodeHealth(
             long uptimeMillis,
             long cpuNanos,
@@ -68,5 +72,6 @@ record StatusMessage(
             MemoryUsage storageMemory,
             int sessionCount,
             int servingSourceCount,
-            long catalogVersion) {}
+            long catalogVersion,
+            @Nullable Map<Integer, GroupLoad> loadsByGroupId) {}
 }

@@ -60,6 +60,9 @@ public final class SystemTables {
             }
             case "system.tables" -> new SourceRows(catalog, exchange.collectReports(Topic.STORES)).listTables(role);
             case "system.nodes" -> listNodes(catalog);
+            case "system.resource_groups" ->
+                ResourceGroupRows.listGroups(
+                        catalog, exchange.collectReports(Topic.NODE).values());
             case "system.grants" -> GrantRows.listGrants(catalog);
             case "system.reference_tables" -> listReferenceTables(catalog);
             case "system.snapshots" -> listSnapshots(catalog);

@@ -42,6 +42,10 @@ public final class FairQueue<E> {
             return child;
         }
 
+        boolean precedesSibling(Account other) {
+            return virtualTime == other.virtualTime ? weight > other.weight : virtualTime < other.virtualTime;
+        }
+
         void addElementCount(int count) {
             for (Account account = this; account != null; account = account.parent) {
                 account.elementCount += count;
@@ -54,18 +58,18 @@ public final class FairQueue<E> {
                 return isEligible.test(elements.element()) ? this : null;
             }
             Account first = null;
-            double firstTime = Double.POSITIVE_INFINITY;
+            Account firstChild = null;
             for (Iterator<Account> iterator = children.values().iterator(); iterator.hasNext(); ) {
                 Account child = iterator.next();
                 if (child.elementCount == 0) {
                     if (child.virtualTime < childClock - maxCredit) {
                         iterator.remove();
                     }
-                } else if (child.virtualTime < firstTime) {
+                } else if (firstChild == null || child.precedesSibling(firstChild)) {
                     Account role = child.findFirstRole(isEligible);
                     if (role != null) {
                         first = role;
-                        firstTime = child.virtualTime;
+                        firstChild = child;
                     }
                 }
             }
@@ -135,7 +139,7 @@ public final class FairQueue<E> {
             firstAccount = firstAccount.parent;
             secondAccount = secondAccount.parent;
         }
-        return firstAccount.virtualTime < secondAccount.virtualTime;
+        return firstAccount.precedesSibling(secondAccount);
     }
 
     private Account getRole(ResourceShare share) {

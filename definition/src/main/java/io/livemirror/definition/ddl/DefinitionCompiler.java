@@ -152,6 +152,10 @@ public final class DefinitionCompiler {
             case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);
             case ReloadSourceTable reload -> SourceStatements.compileReload(reload, searchPath);
             case CreateRole create -> RoleStatements.compileCreate(create, role);
+            case DefinitionStatement.CreateResourceGroup create -> ResourceGroupStatements.compileCreate(create);
+            case DefinitionStatement.AlterResourceGroup alter -> ResourceGroupStatements.compileAlter(alter);
+            case DefinitionStatement.AssignResourceGroup assignment ->
+                ResourceGroupStatements.compileAssignment(assignment);
             case AlterRole alter -> RoleStatements.compileAlter(alter);
             case AlterRoleSetting alter -> RoleStatements.compileSetting(alter, context.getTimeZone());
             case Grant grant -> new GrantStatement(grant, searchPath, role).compile();

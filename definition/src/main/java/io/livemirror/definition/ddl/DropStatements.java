@@ -36,6 +36,7 @@ final class DropStatements {
                         collectRelation(catalog, searchPath, name, drop.kind(), objectIds);
                     case INDEX -> IndexStatements.removeIndex(editor, searchPath, name);
                     case SNAPSHOT -> editor.removeSnapshot(name.name());
+                    case RESOURCE_GROUP -> ResourceGroupStatements.collectGroup(catalog, name.name(), objectIds);
                     case SOURCE -> collectSource(catalog, name.name(), objectIds);
                     case ROLE -> collectRole(catalog, name.name(), currentRoleName, objectIds);
                     case SCHEMA -> removeSchema(editor, name.name(), drop.cascade(), objectIds);
@@ -67,7 +68,7 @@ final class DropStatements {
     private static SqlState getMissingState(Drop drop) {
         return switch (drop.kind()) {
             case TABLE, VIEW, MATERIALIZED_VIEW -> SqlState.UNDEFINED_TABLE;
-            case SOURCE, ROLE, INDEX, SNAPSHOT -> SqlState.UNDEFINED_OBJECT;
+            case SOURCE, ROLE, RESOURCE_GROUP, INDEX, SNAPSHOT -> SqlState.UNDEFINED_OBJECT;
             case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
         };
     }

@@ -1,6 +1,7 @@
 package io.livemirror.definition.ddl;
 
 import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.ResourceGroup;
 import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.ViewDefinition;
@@ -83,7 +84,8 @@ public final class StatementTargets {
             return objectId != UNCOMMITTED_ID
                     && !catalog.views().containsKey(objectId)
                     && !catalog.sources().containsKey(objectId)
-                    && !catalog.roles().containsKey(objectId);
+                    && !catalog.roles().containsKey(objectId)
+                    && catalog.listResourceGroups().stream().noneMatch(group -> group.id() == objectId);
         }
     }
 
@@ -110,7 +112,7 @@ public final class StatementTargets {
 
     Set<Target> resolveTargets(DefinitionStatement statement) {
         switch (statement) {
-            case CreateTable _, CreateSource _ -> {}
+            case CreateTable _, CreateSource _, DefinitionStatement.CreateResourceGroup _ -> {}
             case CreateResultTable _ ->
                 after.views()
                         .tailMap(before.nextId())
@@ -159,6 +161,11 @@ public final class StatementTargets {
             case ReloadSourceTable reload -> {
                 addSource(reload.name());
                 addRelation(reload.tableName(), List.of());
+            }
+            case DefinitionStatement.AlterResourceGroup alter -> addResourceGroup(alter.name());
+            case DefinitionStatement.AssignResourceGroup assignment -> {
+                addRole(assignment.roleName());
+                addResourceGroup(assignment.groupName());
             }
             case AlterRole alter -> addRole(alter.name());
             case AlterRoleSetting alter -> addRole(alter.name());
@@ -217,6 +224,9 @@ public final class StatementTargets {
                         "snapshot \"%s\" with id %d".formatted(snapshot.name(), snapshot.id()),
                         UNCOMMITTED_ID,
                         NO_COLUMN_ID)));
+        before.resourceGroups().stream()
+                .filter(group -> ResourceGroup.findByName(after, group.name()) == null)
+                .forEach(group -> addResourceGroup(group.name()));
         listRemovedIds(Catalog::tables).forEach(this::addRelation);
         listRemovedIds(catalog -> catalog.getWorkspaces().tables()).forEach(this::addRelation);
         listRemovedIds(Catalog::views).forEach(this::addRelation);
@@ -284,6 +294,13 @@ public final class StatementTargets {
 
     private void addSource(String name) {
         addObject("source", name, CatalogObjects.getSource(before, name).id());
+    }
+
+    private void addResourceGroup(String name) {
+        addObject(
+                "resource group",
+                name,
+                Objects.requireNonNull(ResourceGroup.findByName(before, name)).id());
     }
 
     private void addRole(String name) {

@@ -73,7 +73,7 @@ public final class QueryTask implements MemoryHolder {
     private final AtomicLong remoteCostNanos = new AtomicLong();
     private final AtomicLong remoteCpuNanos = new AtomicLong();
     private final AtomicLong scannedRowCount = new AtomicLong();
-    private volatile long queuedNanos;
+    private final AtomicLong queuedNanos = new AtomicLong();
     /** The threads that run the task's body or help with its loops. */
     final AtomicInteger threadCount = new AtomicInteger();
 
@@ -378,7 +378,7 @@ public final class QueryTask implements MemoryHolder {
     }
 
     public void recordQueuedTime(long nanos) {
-        queuedNanos = nanos;
+        queuedNanos.addAndGet(nanos);
     }
 
     /** Accounts for the calling thread's CPU time, which would otherwise be added only after the last row has been read. */
@@ -390,7 +390,7 @@ public final class QueryTask implements MemoryHolder {
 
     /** Includes the remote fragments that have completed. Thread-safe. */
     public QueryUsage getUsage() {
-        return new QueryUsage(queuedNanos, runNanos.get() + remoteCpuNanos.get(), scannedRowCount.get());
+        return new QueryUsage(queuedNanos.get(), runNanos.get() + remoteCpuNanos.get(), scannedRowCount.get());
     }
 
     /** Like {@link #callBlocking}, for code that does not know its task. */

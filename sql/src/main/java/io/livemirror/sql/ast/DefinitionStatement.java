@@ -18,14 +18,15 @@ public sealed interface DefinitionStatement extends Statement {
         SNAPSHOT,
         SOURCE,
         SCHEMA,
-        ROLE;
+        ROLE,
+        RESOURCE_GROUP;
 
         public String formatKeywords() {
             return name().replace('_', ' ');
         }
 
         public boolean hasSchema() {
-            return this != SOURCE && this != SNAPSHOT && this != SCHEMA && this != ROLE;
+            return this != SOURCE && this != SNAPSHOT && this != SCHEMA && this != ROLE && this != RESOURCE_GROUP;
         }
     }
 
@@ -210,6 +211,15 @@ public sealed interface DefinitionStatement extends Statement {
     /** {@code timestamp} is null for the newest state. */
     record CreateSnapshot(
             String name, boolean ifNotExists, @Nullable ExpressionNode timestamp) implements DefinitionStatement {}
+
+    /** {@code options} are by lower-case name. */
+    record CreateResourceGroup(String name, boolean ifNotExists, Map<String, String> options)
+            implements DefinitionStatement {}
+
+    record AlterResourceGroup(String name, Map<String, String> options) implements DefinitionStatement {}
+
+    /** {@code ALTER ROLE roleName RESOURCE GROUP groupName}. */
+    record AssignResourceGroup(String roleName, String groupName) implements DefinitionStatement {}
 
     /** ENABLE, DISABLE, FORCE or NO FORCE ROW LEVEL SECURITY. */
     record SetRowSecurity(boolean changesForce, boolean value) implements TableAction {}

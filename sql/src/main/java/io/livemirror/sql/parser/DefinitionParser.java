@@ -93,6 +93,10 @@ final class DefinitionParser {
             return tables.parseCreateIndex(true);
         } else if (tokens.accept("source")) {
             return parseCreateSource();
+        } else if (tokens.accept("resource", "group")) {
+            boolean ifNotExists = tokens.accept("if", "not", "exists");
+            return new DefinitionStatement.CreateResourceGroup(
+                    readResourceGroupName(), ifNotExists, tokens.accept("with") ? parseOptions() : Map.of());
         } else if (tokens.accept("snapshot")) {
             boolean ifNotExists = tokens.accept("if", "not", "exists");
             return new DefinitionStatement.CreateSnapshot(
@@ -206,12 +210,12 @@ final class DefinitionParser {
             }
         }
         if (tokens.accept("with")) {
-            options.putAll(parseSourceOptions());
+            options.putAll(parseOptions());
         }
         return new CreateSource(name, ifNotExists, database, options);
     }
 
-    private Map<String, String> parseSourceOptions() {
+    private Map<String, String> parseOptions() {
         Map<String, String> options = new LinkedHashMap<>();
         tokens.expect("(");
         do {
@@ -224,7 +228,11 @@ final class DefinitionParser {
     private @Nullable AlterOwner tryParseOwnerChange() {
         int savedIndex = tokens.getIndex();
         ObjectKind kind = tokens.acceptEnum(ObjectKind.class);
-        if (kind != null && kind != ObjectKind.ROLE && kind != ObjectKind.SOURCE && tokens.isAtIdentifier()) {
+        if (kind != null
+                && kind != ObjectKind.ROLE
+                && kind != ObjectKind.RESOURCE_GROUP
+                && kind != ObjectKind.SOURCE
+                && tokens.isAtIdentifier()) {
             QualifiedName name = tokens.readQualifiedName();
             if (tokens.accept("owner", "to")) {
                 return new AlterOwner(kind, name, privileges.readRoleName());
@@ -248,6 +256,12 @@ final class DefinitionParser {
             return parseAlterSchema(tokens.readIdentifier());
         } else if (tokens.accept("source")) {
             return parseAlterSource(tokens.readIdentifier());
+        } else if (tokens.accept("resource", "group")) {
+            String name = readResourceGroupName();
+            if (!tokens.accept("with")) {
+                tokens.expect("set");
+            }
+            return new DefinitionStatement.AlterResourceGroup(name, parseOptions());
         } else if (tokens.acceptAny("role", "user")) {
             return parseAlterRole(tokens.readIdentifier());
         }
@@ -264,7 +278,7 @@ final class DefinitionParser {
         } else if (tokens.accept("resume")) {
             return new ResumeSource(name);
         } else if (tokens.accept("set")) {
-            return new SetSourceOptions(name, parseSourceOptions());
+            return new SetSourceOptions(name, parseOptions());
         }
         tokens.expect("reload");
         return tokens.accept("table")
@@ -272,8 +286,14 @@ final class DefinitionParser {
                 : new ReloadSource(name);
     }
 
+    private String readResourceGroupName() {
+        return tokens.acceptAny("default", "none") ? "default" : tokens.readIdentifier();
+    }
+
     private DefinitionStatement parseAlterRole(String name) {
-        if (tokens.accept("set")) {
+        if (tokens.accept("resource", "group")) {
+            return new DefinitionStatement.AssignResourceGroup(name, readResourceGroupName());
+        } else if (tokens.accept("set")) {
             SessionStatement.SetSetting assignment = SessionStatementParser.parseAssignment(tokens, false);
             return new AlterRoleSetting(name, assignment.name(), assignment.value());
         } else if (tokens.accept("reset")) {
@@ -311,7 +331,9 @@ final class DefinitionParser {
             throw tokens.createUnsupportedClause("DROP");
         }
         boolean ifExists = tokens.accept("if", "exists");
-        List<QualifiedName> names = privileges.readObjectNames(kind.hasSchema());
+        List<QualifiedName> names = kind == ObjectKind.RESOURCE_GROUP
+                ? tokens.readList(() -> new QualifiedName(null, readResourceGroupName(), 0))
+                : privileges.readObjectNames(kind.hasSchema());
         return new Drop(kind, names, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
     }
 }

@@ -1,0 +1,189 @@
+package io.livemirror.execution.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.thread.ResourceShare;
+import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.QueryOwner;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** How roles share a node's CPU time and query memory. */
+@Timeout(120)
+final class RoleSharingTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final MemoryPool memory = new MemoryPool(100 << 20);
+    private final QueryScheduler scheduler = new QueryScheduler(1, memory);
+    private final List<QueryTask> tasks = new ArrayList<>();
+
+    @AfterEach
+    void checkForLeaks() {
+        tasks.forEach(task -> task.cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "the test has ended")));
+        waitUntil(() -> memory.getReservedBytes() == 0);
+        scheduler.close();
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        for (long startNanos = System.nanoTime(); !condition.getAsBoolean(); LockSupport.parkNanos(1_000_000)) {
+            assertThat(System.nanoTime() - startNanos).isLessThan(TIMEOUT.toNanos());
+        }
+    }
+
+    /** A query with a higher {@code roleId} is younger. */
+    private static QueryOwner createOwner(int roleId) {
+        return new QueryOwner(new ResourceShare(1, 0, 100, roleId), 100, true, roleId, 0);
+    }
+
+    private QueryTask createTask(int roleId) {
+        tasks.add(scheduler.createTask(false, createOwner(roleId)));
+        return tasks.getLast();
+    }
+
+    /** Returns once the task holds {@code mebibytes}, which it keeps while it runs {@code body}. */
+    private static CompletableFuture<Void> startHolding(
+            QueryTask task, int mebibytes, Consumer<MemoryReservation> body) {
+        CompletableFuture<Void> isHolding = new CompletableFuture<>();
+        CompletableFuture<Void> result = CompletableFuture.runAsync(
+                () -> {
+                    try (MemoryReservation reservation = task.getMemory().createReservation()) {
+                        reservation.resize(mebibytes << 20, "a test");
+                        isHolding.complete(null);
+                        body.accept(reservation);
+                    }
+                },
+                task::start);
+        assertThat(isHolding).succeedsWithin(TIMEOUT);
+        return result;
+    }
+
+    @Test
+    void roleWithOneQueryGetsAsMuchCpuTimeAsRoleWithEight() {
+        for (int index = 0; index < 9; index++) {
+            QueryTask task = createTask(index == 0 ? 1 : 2);
+            var _ = CompletableFuture.runAsync(
+                    () -> {
+                        while (true) {
+                            task.yieldSlot();
+                        }
+                    },
+                    task::start);
+        }
+        waitUntil(() -> sumCostNanos(tasks) > TimeUnit.MILLISECONDS.toNanos(800));
+        assertThat((double) tasks.getFirst().getLocalCostNanos() / sumCostNanos(tasks))
+                .isBetween(0.3, 0.7);
+    }
+
+    private static long sumCostNanos(List<QueryTask> tasks) {
+        return tasks.stream().mapToLong(QueryTask::getLocalCostNanos).sum();
+    }
+
+    @Test
+    void spillingRolesConvergeToEqualShares() {
+        MemoryReservation first = createTask(1).getMemory().createReservation();
+        MemoryReservation second = createTask(2).getMemory().createReservation();
+        try (first;
+                second) {
+            for (int round = 0; round < 20; round++) {
+                MemoryReservation reservation = round % 2 == 0 ? first : second;
+                long byteCount = 0;
+                while (reservation.tryResize(byteCount)) {
+                    byteCount += 1 << 16;
+                }
+            }
+            assertThat(List.of(first.getReservedBytes() >> 20, second.getReservedBytes() >> 20))
+                    .containsOnly(41L);
+        }
+    }
+
+    @Test
+    void largerRoleWaitsForSmallerOneAndCanBeCancelled() {
+        QueryTask small = createTask(1);
+        CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+        CompletableFuture<Void> smallResult = startHolding(small, 30, _ -> small.callBlocking(mayEnd::join));
+        QueryTask cancelled = createTask(2);
+        CompletableFuture<Void> cancelledResult = startHolding(cancelled, 0, held -> held.resize(70 << 20, "a test"));
+        CompletableFuture<Void> result = startHolding(createTask(3), 0, _ -> ThreadBudget.holdBytes(70 << 20));
+        waitUntil(() -> scheduler.memoryWaiterCount.get() == 2);
+        cancelled.cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "cancelled"));
+        assertThatThrownBy(cancelledResult::join).hasRootCauseMessage("cancelled");
+        mayEnd.complete(null);
+        assertThat(CompletableFuture.allOf(smallResult, result)).succeedsWithin(TIMEOUT);
+    }
+
+    @Test
+    void smallerRolePreemptsLargerOne() {
+        QueryTask large = createTask(1);
+        CompletableFuture<Void> largeResult = startHolding(large, 80, _ -> large.waitUntil(() -> false));
+        assertThat(startHolding(createTask(2), 30, _ -> {})).succeedsWithin(TIMEOUT);
+        assertThatThrownBy(largeResult::join).hasMessageContaining("more than its share");
+    }
+
+    @Test
+    void roleFailsAtItsOwnLimitsWithoutWaiting() {
+        QueryOwner limited = new QueryOwner(new ResourceShare(1, 5, 100, 2), 30, true, 0, 0);
+        MemoryPool groupPool = scheduler.getRoleMemory(limited).getPool();
+        try (MemoryReservation reservation = groupPool.createReservation()) {
+            reservation.resize(20 << 20, "a test");
+            assertThatThrownBy(() -> groupPool.createReservation().resize(11 << 20, "a test"))
+                    .hasMessageContaining("limit_bytes=%d in its share".formatted(30 << 20));
+            assertThat(groupPool.getNativePool().getLimitBytes()).isEqualTo(30 << 20);
+        }
+    }
+
+    @Test
+    void olderQueryResolvesDeadlockAcrossNodes() {
+        try (QueryScheduler otherScheduler = new QueryScheduler(1, new MemoryPool(100 << 20))) {
+            QueryTask older = createTask(1);
+            QueryTask younger = otherScheduler.createTask(false, createOwner(2));
+            var _ = startHolding(older, 50, _ -> older.waitUntil(() -> false));
+            CompletableFuture<Void> youngerResult = startHolding(younger, 50, _ -> younger.waitUntil(() -> false));
+            var _ = startHolding(createTask(2), 0, held -> held.resize(50 << 20, "a test"));
+            assertThat(startHolding(
+                            otherScheduler.createTask(false, createOwner(1)),
+                            0,
+                            held -> held.resize(50 << 20, "a test")))
+                    .succeedsWithin(TIMEOUT);
+            assertThatThrownBy(youngerResult::join).hasMessageContaining("more than its share");
+            assertThat(older.isCancelled()).isFalse();
+        }
+    }
+
+    /** The only slot is taken by a thread that needs the waiter's lock. */
+    @Test
+    void waitInsideLockLetsTheHolderFinish() {
+        Object lock = new Object();
+        QueryTask holder = createTask(1);
+        CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+        var _ = startHolding(holder, 30, _ -> holder.callBlocking(mayEnd::join));
+        Consumer<MemoryReservation> growInsideLock = held -> {
+            synchronized (lock) {
+                held.resize(70 << 20, "a test");
+                held.close();
+            }
+        };
+        var _ = startHolding(createTask(2), 0, growInsideLock);
+        waitUntil(() -> scheduler.memoryWaiterCount.get() == 1);
+        CompletableFuture<Void> blockedResult = startHolding(createTask(2), 0, growInsideLock);
+        mayEnd.complete(null);
+        waitUntil(() -> {
+            scheduler.adjustSlotCounts(0);
+            return blockedResult.isDone();
+        });
+        assertThat(blockedResult).isCompleted();
+    }
+}

@@ -1,0 +1,114 @@
+package io.livemirror.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.protocol.transport.FeatureRange;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Resource groups, their limits and {@code system.resource_groups}. */
+class ResourceGroupTest extends ServerTestBase {
+    private static final String COUNT_QUERIES =
+            "SELECT running_query_count, queued_query_count FROM system.resource_groups WHERE name = 'adhoc'";
+
+    @BeforeEach
+    void createGroup() throws IOException {
+        assertThat(client.queryError("CREATE RESOURCE GROUP adhoc")).contains("feature level 3");
+        server.catalogService.update(editor -> editor.registerFeatures(1, FeatureRange.SUPPORTED));
+        client.queryRows("""
+            CREATE RESOURCE GROUP adhoc WITH (cpu_weight = 10, memory_percent = 30, max_running_queries = 1, max_execution_time = '10min');
+            CREATE USER ben; CREATE USER ana IN ROLE ben; ALTER ROLE ana RESOURCE GROUP adhoc""");
+    }
+
+    @Test
+    void definesAndListsGroups() throws IOException {
+        client.queryRows(
+                "ALTER RESOURCE GROUP default SET (CPU_WEIGHT = 200); CREATE RESOURCE GROUP IF NOT EXISTS adhoc");
+        assertThat(client.queryRows("SELECT * FROM system.resource_groups WHERE name = 'adhoc'"))
+                .containsExactly("adhoc|10|30|1|00:10:00|0|0|ana");
+        assertThat(client.queryError("DROP RESOURCE GROUP adhoc")).contains("2BP01");
+        client.queryRows(
+                "ALTER ROLE ben RESOURCE GROUP adhoc; DROP ROLE ben; ALTER ROLE ana RESOURCE GROUP default; DROP RESOURCE GROUP adhoc");
+        assertThat(client.queryRows("SELECT name, cpu_weight, role_names FROM system.resource_groups"))
+                .containsExactly("default|200|ana, livemirror");
+    }
+
+    @Test
+    void refusesInvalidDefinitions() throws IOException {
+        assertThat(client.queryError("CREATE RESOURCE GROUP default")).contains("42710");
+        assertThat(client.queryError("DROP RESOURCE GROUP default")).contains("cannot be dropped");
+        assertThat(client.queryError("ALTER ROLE ana RESOURCE GROUP missing")).contains("42704");
+        assertThat(client.queryError("ALTER RESOURCE GROUP adhoc SET (cpu_weight = 0)"))
+                .contains("from 1 to 10000");
+        assertThat(client.queryError("ALTER RESOURCE GROUP adhoc SET (memory_percent = 101)"))
+                .contains("from 1 to 100");
+        assertThat(client.queryError("ALTER RESOURCE GROUP adhoc SET (max_execution_time = '-1s')"))
+                .contains("must be a duration");
+        assertThat(client.queryError("ALTER RESOURCE GROUP adhoc SET (weight = 1)"))
+                .contains("cpu_weight");
+    }
+
+    @Test
+    void roleCannotOverrideItsLimits() throws IOException {
+        try (WireClient ana = server.connect("ana")) {
+            assertThat(ana.queryError("ALTER ROLE ana RESOURCE GROUP default")).contains("42501");
+            assertThat(ana.queryError("ALTER RESOURCE GROUP adhoc SET (cpu_weight = 99)"))
+                    .contains("42501");
+            assertThat(ana.queryError("DROP RESOURCE GROUP adhoc")).contains("42501");
+            ana.queryRows("SET ROLE ben; SET statement_timeout = '1h'; SET query_memory_limit = '1GB'");
+            String largeQuery = "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 8000)";
+            assertThat(ana.queryRows(largeQuery)).containsExactly("8000000");
+            client.queryRows("ALTER RESOURCE GROUP adhoc SET (memory_percent = 2)");
+            assertThat(ana.queryError(largeQuery)).contains("53200");
+            client.queryRows("ALTER RESOURCE GROUP adhoc SET (max_execution_time = '50ms')");
+            assertThat(ana.queryError("SELECT pg_sleep(3000)")).contains("57014", "resource group \"adhoc\"");
+        }
+    }
+
+    @Test
+    void queuesQueriesAboveTheLimit() throws Exception {
+        try (WireClient first = server.connect("ana");
+                WireClient second = server.connect("ana")) {
+            startLongQuery(first);
+            waitForRows(COUNT_QUERIES, "1|0");
+            second.sendMessage('Q', "SELECT count(*) FROM generate_series(1, 4321)");
+            waitForRows(COUNT_QUERIES, "1|1");
+            client.queryRows("SELECT pg_cancel_backend(%d)".formatted(first.getProcessId()));
+            assertThat(second.readReplies()).anyMatch(reply -> reply.contains("4321"));
+            waitForRows(COUNT_QUERIES, "0|0");
+        }
+    }
+
+    @Test
+    void idleCursorFreesItsPermitAndNeedsOneToContinue() throws Exception {
+        try (WireClient reader = server.connect("ana");
+                WireClient sleeper = server.connect("ana")) {
+            reader.queryRows(
+                    "BEGIN; DECLARE numbers CURSOR FOR SELECT * FROM generate_series(1, 1000000); FETCH 1 FROM numbers");
+            waitForRows(COUNT_QUERIES, "0|0");
+            startLongQuery(sleeper);
+            waitForRows(COUNT_QUERIES, "1|0");
+            reader.sendMessage('Q', "MOVE ALL IN numbers");
+            waitForRows(COUNT_QUERIES, "1|1");
+            client.queryRows("SELECT pg_cancel_backend(%d)".formatted(sleeper.getProcessId()));
+            assertThat(reader.readReplies()).anyMatch(reply -> reply.contains("MOVE 999999"));
+        }
+    }
+
+    @Test
+    void preemptedQueryStartsAgainAndAnswersCorrectly() throws Exception {
+        client.queryRows("ALTER ROLE ana RESOURCE GROUP default");
+        try (WireClient ana = server.connect("ana")) {
+            ana.sendMessage(
+                    'Q',
+                    "SELECT length(repeat('x', n) || pg_sleep(2)::text) FROM generate_series(45000000, 45000000) n");
+            while (server.queries.getReservedMemoryBytes() < 160 << 20) {
+                Thread.sleep(5);
+            }
+            assertThat(client.queryRows("SELECT length(repeat('x', n)) FROM generate_series(25000000, 25000000) n"))
+                    .containsExactly("25000000");
+            assertThat(ana.readReplies()).anyMatch(reply -> reply.endsWith("45000000"));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.livemirror.query;
+
+import io.livemirror.execution.memory.QueryOwner;
+import io.livemirror.execution.scheduler.QueryTask;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The permits of one query on its gateway: first that of its resource group, then that of its class of cost. Thread-safe. */
+final class QueryAdmission {
+    /** An idle cursor must not keep its group's other queries out, so it frees its permit after this long. */
+    private static final int MAX_SUSPENDED_TICKS = 2;
+
+    private final GroupPermits groupPermits;
+    private final AdmissionQueue queue;
+    private final QueryTask task;
+    private volatile GroupPermits.@Nullable Permit groupPermit;
+    private volatile AdmissionQueue.@Nullable Permit costPermit;
+    private int suspendedTickCount;
+
+    QueryAdmission(GroupPermits groupPermits, AdmissionQueue queue, QueryTask task) {
+        this.groupPermits = groupPermits;
+        this.queue = queue;
+        this.task = task;
+    }
+
+    /** Waits for the group's permit, if the query needs one and does not hold it. */
+    void waitForGroup() {
+        QueryOwner owner = task.getOwner();
+        if (owner.countsAsRunning() && groupPermits.hasLimit(owner.share())) {
+            waitUntil(requestGroupPermit()::isGranted);
+        }
+    }
+
+    /** Waits for the class's permit, once per query. Returns whether the query had to wait. */
+    boolean waitForCostClass(LongSupplier expectedCostNanos) {
+        if (costPermit != null) {
+            return false;
+        }
+        costPermit = queue.requestPermit(
+                task.getOwner().share(),
+                expectedCostNanos.getAsLong(),
+                task::getCostNanos,
+                task::isRoleShortOfMemory,
+                task::signalWaiters);
+        return waitUntil(costPermit::isGranted);
+    }
+
+    boolean hasEnteredCostClass() {
+        return costPermit != null && costPermit.isGranted();
+    }
+
+    boolean isQueued() {
+        GroupPermits.Permit permit = groupPermit;
+        return (permit != null && !permit.isGranted()) || (costPermit != null && !costPermit.isGranted());
+    }
+
+    synchronized boolean isSuspended() {
+        return suspendedTickCount >= MAX_SUSPENDED_TICKS;
+    }
+
+    synchronized void onTick(boolean isWaitingForClient) {
+        suspendedTickCount = isWaitingForClient && !isQueued() ? suspendedTickCount + 1 : 0;
+        if (isSuspended()) {
+            releaseGroupPermit();
+        }
+    }
+
+    void releaseCostPermit() {
+        if (costPermit != null) {
+            costPermit.release();
+        }
+    }
+
+    void releasePermits() {
+        releaseCostPermit();
+        releaseGroupPermit();
+    }
+
+    private synchronized GroupPermits.Permit requestGroupPermit() {
+        suspendedTickCount = 0;
+        if (groupPermit == null) {
+            groupPermit = groupPermits.requestPermit(task.getOwner().share(), task::signalWaiters);
+        }
+        return groupPermit;
+    }
+
+    private synchronized void releaseGroupPermit() {
+        if (groupPermit != null) {
+            groupPermit.release();
+            groupPermit = null;
+        }
+    }
+
+    private boolean waitUntil(BooleanSupplier isGranted) {
+        boolean mustWait = !isGranted.getAsBoolean();
+        long startNanos = mustWait ? System.nanoTime() : 0;
+        try {
+            task.waitUntil(isGranted);
+        } finally {
+            task.recordQueuedTime(mustWait ? System.nanoTime() - startNanos : 0);
+        }
+        return mustWait;
+    }
+}
