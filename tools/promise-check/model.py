@@ -65,7 +65,7 @@ class Table:
         """Returns whether the change is an anomaly."""
         operation = change["op"]
         if operation == "delete":
-            return self.remove_row(self.get_key(change["key"])) is None and not self.is_loading
+            return self.remove_row(self.get_key(change["key"])) is None
         if operation in ("insert", "update"):
             old_row = self.remove_row(self.get_key(change["row" if operation == "insert" else "key"]))
             base_row = old_row if operation == "update" and old_row else self.defaults

@@ -88,8 +88,6 @@ class Model:
             else:
                 is_anomaly |= (row["a"], row["b"]) in rows
                 rows[row["a"], row["b"]] = row
-        elif table in self.loading_tables:
-            is_anomaly = False
         self.anomaly_count += is_anomaly
 
 

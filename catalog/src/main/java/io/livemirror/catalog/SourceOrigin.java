@@ -82,6 +82,11 @@ public record SourceOrigin(
                 unpublishedByName);
     }
 
+    /** Only PostgreSQL exports a snapshot at an exact position of its log. The other connectors' copies overlap their changes. */
+    public boolean repeatsChangesInLoads() {
+        return !connectorName.equals("postgres");
+    }
+
     public String getOwnerId(Catalog catalog) {
         return ownerId == null ? catalog.clusterId() : ownerId;
     }

@@ -79,7 +79,7 @@ class ClusterHistoryTest {
     private static void checkHistory(TestCluster cluster) throws Exception {
         assertThat(cluster.queryRows("""
                 SELECT kind, role_name, query, sqlstate FROM system.query_history
-                WHERE node_id = 2 AND application_name <> 'warm-up' AND (kind <> 'statement' OR sqlstate <> '00000') ORDER BY started_at"""))
+                WHERE node_id = 2 AND (application_name, sqlstate) IS DISTINCT FROM ('warm-up', '57014') AND (kind <> 'statement' OR sqlstate <> '00000') ORDER BY started_at"""))
                 .containsExactly(
                         "definition|livemirror|CREATE USER ana PASSWORD '***'|00000",
                         "definition|livemirror|GRANT SELECT ON t TO ana|00000",

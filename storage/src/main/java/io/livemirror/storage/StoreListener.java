@@ -29,6 +29,11 @@ public interface StoreListener {
      */
     void onFilesUploaded(long uploadTerm, byte[] announcement);
 
+    /** Returns whether the source's loads replay changes that their copied rows already have. Called once, before the restore. */
+    default boolean repeatsChangesInLoads() {
+        return false;
+    }
+
     /** Returns what a log needs to continue from a checkpoint that is being cut, or nothing. Called at the cut. */
     default byte[] describeLogPosition() {
         return new byte[0];

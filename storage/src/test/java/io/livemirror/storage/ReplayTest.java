@@ -15,6 +15,7 @@ import io.livemirror.protocol.change.ChangeBatch;
 import io.livemirror.storage.fixture.ReplicaPair;
 import io.livemirror.storage.fixture.ReplicaPairTest;
 import io.livemirror.storage.fixture.SnapshotReader;
+import io.livemirror.storage.fixture.TestReplica;
 import io.livemirror.storage.fixture.TestSchemas;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,22 @@ class ReplayTest extends ReplicaPairTest {
 
         assertThat(pair.readRows(timestamp)).containsExactly("1|replaced|1", "2|inserted|2");
         assertThat(pair.follower.getStore().getAnomalyCount()).isEqualTo(3);
+    }
+
+    @Test
+    void countsADeleteOfAMissingKeyDuringALoadUnlessTheSourceRepeatsChanges() {
+        pair.follower.repeatsChangesInLoads = true;
+        pair.follower.restartStore();
+        pair.commitChanges(() -> {
+            source.beginLoad(TABLE_ID);
+            source.deleteRow(TABLE_ID, createKey(1));
+            source.endLoad(TABLE_ID);
+            source.deleteRow(TABLE_ID, createKey(2));
+        });
+        pair.replicas.forEach(TestReplica::replayAll);
+
+        assertThat(pair.uploader.getStore().getAnomalyCount()).isEqualTo(2);
+        assertThat(pair.follower.getStore().getAnomalyCount()).isEqualTo(1);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.livemirror.distribution.fixture.TestPostgres;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterAll;
@@ -96,8 +97,21 @@ abstract class MirrorTestBase {
 
     static void assertTableFails(Shard source, String tableName, String expectedError) {
         waitUntil(() -> assertThat(queryStatus(source, "error")).contains(expectedError));
-        // A new source can report the error before its first batch is saved.
-        waitUntil(() -> assertThat(queryStatus(source, "watermark IS NOT NULL")).isEqualTo("t"));
+        // A new source can report the error before its first batch is saved. Until then the query fails for that
+        // reason.
+        List<Object> unexpectedResults = new ArrayList<>();
+        waitUntil(() -> {
+            String hasWatermark = queryStatus(source, "watermark IS NOT NULL");
+            try {
+                unexpectedResults.add(queryMirror(source, "TABLE " + tableName));
+            } catch (SQLException error) {
+                if (!error.getSQLState().equals("55000")) {
+                    unexpectedResults.add(error);
+                }
+            }
+            assertThat(hasWatermark).isEqualTo("t");
+        });
+        assertThat(unexpectedResults).isEmpty();
         assertThatThrownBy(() -> queryMirror(source, "TABLE " + tableName)).hasMessageContaining("is incomplete");
     }
 

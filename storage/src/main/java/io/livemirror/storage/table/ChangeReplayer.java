@@ -193,9 +193,10 @@ final class ChangeReplayer {
             long timestamp = timestamps[changes.transactionIndexes()[changeIndex]];
             byte operation = changes.operations()[changeIndex];
             if (operation == Operation.DELETE) {
-                // A load can replay changes that its copied rows already have.
+
                 boolean isExpected = deleteKey(oldKeyProbeIndex, timestamp)
-                        || table.getCurrentEpoch().loading();
+                        || (context.repeatsChangesInLoads()
+                                && table.getCurrentEpoch().loading());
                 anomalyCount += isExpected ? 0 : 1;
             } else if (operation == Operation.UPDATE_KEY) {
                 applyKeyUpdate(oldKeyProbeIndex, rowOffset, timestamp);

@@ -23,4 +23,5 @@ public record SourceContext(
         SnapshotRegistry snapshots,
         AtomicBoolean hasFeatureLevel2,
         AtomicBoolean hasFeatureLevel3,
-        CheckpointAttachments attachments) {}
+        CheckpointAttachments attachments,
+        boolean repeatsChangesInLoads) {}

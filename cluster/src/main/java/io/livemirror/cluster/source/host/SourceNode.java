@@ -129,7 +129,8 @@ public final class SourceNode implements IngestService, ServingStores {
                 environment.readExecutor(),
                 options.checkpointInterval(),
                 new LargeBatchMemory(HeapShare.INGEST.getBytes() / 2),
-                new SharedWindow(options.log().totalWindowBytes()));
+                new SharedWindow(options.log().totalWindowBytes()),
+                catalogs::getCatalog);
         horizonGraceMicros = TimeUnit.MICROSECONDS.convert(options.horizonGrace());
         storeProbe = new StoreProbe(replayEnvironment);
         objects = new ObjectService(transport, replayEnvironment, catalog, catalogs::repairStore, this::findSession);

@@ -1,11 +1,13 @@
 package io.livemirror.cluster.source.replay;
 
+import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
 import io.livemirror.log.raft.SharedWindow;
 import io.livemirror.storage.StorageEngine;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,4 +28,5 @@ public record ReplayEnvironment(
         Executor prefetchExecutor,
         Duration checkpointInterval,
         LargeBatchMemory largeBatchMemory,
-        SharedWindow entryWindow) {}
+        SharedWindow entryWindow,
+        Supplier<Catalog> catalogs) {}

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.replay;
 
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
@@ -398,5 +399,11 @@ final class Replayer implements StoreListener {
 
     private void report(Runnable event) {
         environment.logExecutor().execute(event);
+    }
+
+    @Override
+    public boolean repeatsChangesInLoads() {
+        SourceDefinition source = environment.catalogs().get().sources().get(sourceId);
+        return source != null && source.origin() != null && source.origin().repeatsChangesInLoads();
     }
 }

@@ -42,7 +42,7 @@ class StoreProbeTest implements Clock {
         try (StorageEngine storage = new LocalStorageEngine(
                 StorageConfiguration.createDefault(directory, 1 << 20), Disk.LOCAL, slowObjects, this, direct)) {
             probe = new StoreProbe(new ReplayEnvironment(
-                    storage, new SteadyClock(this), null, direct, null, null, direct, direct, null, null, null));
+                    storage, new SteadyClock(this), null, direct, null, null, direct, direct, null, null, null, null));
 
             assertThat(probe.detectStall()).isFalse();
         }

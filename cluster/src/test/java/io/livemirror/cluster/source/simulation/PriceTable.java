@@ -9,6 +9,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** A table whose every change of definition makes the rows of a sender that has missed it lose something. */
@@ -17,6 +18,9 @@ final class PriceTable {
 
     private final SimulatedCluster cluster;
     private final TreeSet<Long> changeVersions = new TreeSet<>();
+
+    /** The sources whose migration has been declared, or null before the table's name is reused. */
+    private Set<Integer> declaredSourceIds;
 
     PriceTable(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -42,10 +46,25 @@ final class PriceTable {
             }
         });
         changeVersions.add(cluster.getCatalog().version());
+        if (old != null && !widens) {
+            declaredSourceIds = new TreeSet<>(
+                    cluster.senders.stream().map(sender -> sender.sourceId).toList());
+        }
     }
 
-    /** A source that is created after the table's name was reused needs this too. */
-    static void declareMigration(CatalogEditor editor, int sourceId) {
+    /** Returns whether the source was created after the table's name was reused, so that its rows must be refused. */
+    boolean awaitsDeclaration(int sourceId) {
+        return declaredSourceIds != null && !declaredSourceIds.contains(sourceId);
+    }
+
+    /** The operator's remedy for a refused source. */
+    void declareMigration(int sourceId) {
+        if (declaredSourceIds.add(sourceId)) {
+            cluster.updateCatalog(editor -> declareMigration(editor, sourceId));
+        }
+    }
+
+    private static void declareMigration(CatalogEditor editor, int sourceId) {
         TableDefinition table = findTable(editor.getCatalog());
         if (table != null) {
             editor.updateReusedNames(names -> names.withMigration(table.schema().id(), sourceId, 1));

@@ -145,10 +145,7 @@ final class SimulatedCluster implements AutoCloseable {
 
     int createSource(boolean isStaged) {
         int sourceId = getCatalog().nextId();
-        updateCatalog(editor -> {
-            editor.createSource("shard_" + sourceId, isStaged, null);
-            PriceTable.declareMigration(editor, sourceId);
-        });
+        updateCatalog(editor -> editor.createSource("shard_" + sourceId, isStaged, null));
         logChecker.addSource(sourceId);
         return sourceId;
     }

@@ -39,6 +39,8 @@ final class SimulatedSender {
 
     /** Some seeds keep a process for long, so that its epochs and its relayed delivery meet the other faults. */
     private final double restartProbability;
+    /** Whether the source was created after a name was reused. */
+    private final boolean isLate;
 
     private Catalog definitions;
     private long sequenceAtOpen;
@@ -53,6 +55,7 @@ final class SimulatedSender {
         this.sourceId = sourceId;
         scheduler = cluster.scheduler;
         history = new SourceHistory(scheduler.random);
+        isLate = cluster.prices.awaitsDeclaration(sourceId);
         restartProbability = scheduler.drawChance(0.5) ? 0.01 : 0.001;
         reconnect();
         scheduler.repeat(cluster.sendIntervalNanos, this::generateRecords);
@@ -136,8 +139,13 @@ final class SimulatedSender {
     private void handleClientEvent() {
         LivemirrorException error = client.error;
         if (error != null) {
+            boolean isUndeclared = isLate && error.getMessage().contains("has no declared migration");
+            if (isUndeclared && cluster.isActive(sourceId)) {
+                cluster.prices.declareMigration(sourceId);
+            }
             Invariant.VALID_DATA_IS_ACCEPTED.check(
                     !cluster.isActive(sourceId)
+                            || isUndeclared
                             || (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
                                     && cluster.prices.hasChangedSince(definitions, Long.MAX_VALUE)),
                     error::getMessage);
@@ -163,7 +171,8 @@ final class SimulatedSender {
             builder = client.createBuilder(sentSequence, injectsFaults ? 0.05 : 0);
         }
         Invariant.OUTDATED_DEFINITIONS_ARE_REFUSED.check(
-                sequence < outdatedSequence, () -> "sourceId=%d sequence=%d".formatted(sourceId, sequence));
+                sequence < outdatedSequence && (sequence == 0 || !cluster.prices.awaitsDeclaration(sourceId)),
+                () -> "sourceId=%d sequence=%d".formatted(sourceId, sequence));
         recordSaved(sequence, client.watermarkMicros);
     }
 
