@@ -54,9 +54,14 @@ final class FragmentTrafficTest extends QueryTestBase {
     void restartedWorkerAsksForThePlanOfAKey() {
         cluster.insertRows(1000, 10, 0);
         assertIdRange(startQuery(ALL_ROWS), 30);
+        // Which workers run the second query depends on the measured cost of the first.
         cluster.restartService(2);
+        cluster.restartService(3);
         assertIdRange(startQuery(ALL_ROWS), 30);
-        assertThat(listMessages(MessageType.CHUNK)).anyMatch(message -> message.receiverId() == 2);
+        assertThat(listMessages(MessageType.START_CACHED))
+                .isNotEmpty()
+                .allSatisfy(start -> assertThat(listMessages(MessageType.CHUNK))
+                        .anyMatch(chunk -> chunk.receiverId() == start.receiverId()));
     }
 
     @Test
