@@ -1,5 +1,6 @@
 package io.livemirror.objectstore;
 
+import java.nio.file.AtomicMoveNotSupportedException;
 import static java.nio.file.StandardOpenOption.READ;
 
 import io.livemirror.core.io.Disk;
@@ -78,11 +79,26 @@ public final class DirectoryObjectStore implements ObjectStore {
     public void put(String key, MemorySegment content) throws IOException {
         diskSpace.refreshFreeBytes();
         diskSpace.checkRoomForFile(content.byteSize());
-        publish(key, content, (upload, target) -> Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE));
+        publish(key, content, DirectoryObjectStore::moveUpload);
     }
 
     @Override
-    public boolean putIfAbsent(String key, MemorySegment content) throws IOException {
+public boolean canMoveFilesFrom(Path directory) throws IOException {
+return Files.exists(directory) && Files.getAttribute(directory, "unix:dev").equals(Files.getAttribute(root, "unix:dev"));
+}
+
+@Override
+public boolean tryMoveFile(String key, Path file) throws IOException {
+try {
+publishFile(resolveKey(key), file, DirectoryObjectStore::moveUpload);
+return true;
+} catch (AtomicMoveNotSupportedException _) {
+// The two are on different mounts of one device.
+return false;
+}
+}
+
+@Override public boolean putIfAbsent(String key, MemorySegment content) throws IOException {
         try {
             publish(key, content, (upload, target) -> linkUpload(upload, target));
             return true;
@@ -182,25 +198,34 @@ public final class DirectoryObjectStore implements ObjectStore {
         }
     }
 
-    private interface Publication {
+    private static void moveUpload(Path upload, Path target) throws IOException {
+Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE);
+}
+
+private interface Publication {
         void publish(Path upload, Path target) throws IOException;
     }
 
     private void publish(String key, MemorySegment content, Publication publication) throws IOException {
         Path target = resolveKey(key);
-        Path directory = Objects.requireNonNull(target.getParent());
         checkMounted();
-        createDirectories(directory);
-        Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
-        try (DiskFile file = Disk.LOCAL.openFile(upload)) {
-            file.writePaced(0, content);
-            publication.publish(upload, target);
-            syncDirectory(directory);
-            checkMounted();
-        } finally {
-            Files.deleteIfExists(upload);
-        }
-    }
+Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
+try (DiskFile file = Disk.LOCAL.openFile(upload)) {
+file.writePaced(0, content);
+publishFile(target, upload, publication);
+} finally {
+Files.deleteIfExists(upload);
+}
+}
+
+private void publishFile(Path target, Path upload, Publication publication) throws IOException {
+Path directory = Objects.requireNonNull(target.getParent());
+checkMounted();
+createDirectories(directory);
+publication.publish(upload, target);
+syncDirectory(directory);
+checkMounted();
+}
 
     /** Without the marker, an absent object proves nothing, and a stored one may be only in the mount point. */
     private void checkMounted() throws IOException {

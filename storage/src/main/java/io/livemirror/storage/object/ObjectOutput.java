@@ -1,5 +1,6 @@
 package io.livemirror.storage.object;
 
+import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.core.Checksums;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.Disk;
@@ -131,17 +132,28 @@ public final class ObjectOutput extends OutputStream {
         }
     }
 
-    interface ContentConsumer {
-        void acceptContent(MemorySegment content) throws IOException;
-    }
+    /** Stores the content as {@code key}. Afterwards this can only be closed. */
+void storeContent(ObjectStore store, String key) throws IOException {
+if (file != null && directory.movesUploads()) {
+flushBuffer(false);
+if (store.tryMoveFile(key, path)) {
+return;
+}
+}
+readContent(content -> store.put(key, content));
+}
 
-    /** Passes the content, which is valid only during the call, to {@code consumer}. */
-    void readContent(ContentConsumer consumer) throws IOException {
-        if (file == null) {
-            consumer.acceptContent(buffer.asSlice(0, bufferedBytes));
-            return;
-        }
-        flushBuffer(false);
+interface ContentConsumer {
+void acceptContent(MemorySegment content) throws IOException;
+}
+
+/** Passes the content, which is valid only during the call, to {@code consumer}. */
+void readContent(ContentConsumer consumer) throws IOException {
+if (file == null) {
+consumer.acceptContent(buffer.asSlice(0, bufferedBytes));
+return;
+}
+flushBuffer(false);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mapped = disk.mapFile(path, arena);
             MemorySegment content = NativeMemory.getSegment(mapped.address(), mapped.byteSize());
@@ -164,7 +176,7 @@ public final class ObjectOutput extends OutputStream {
         }
     }
 
-    /** A file that is deleted right after its upload never reaches the device, so only a retained one is paced. */
+    /** A file that is deleted right after its upload never reaches the device, so it is not paced. */
     private void flushBuffer(boolean isRetained) throws IOException {
         if (file == null) {
             file = disk.openFile(path);
@@ -173,8 +185,7 @@ public final class ObjectOutput extends OutputStream {
         updateChecksum();
         directory.checkRoomForFile(
                 bufferedBytes, isRetained && use == DiskSpace.Use.UPLOADS ? DiskSpace.Use.STORAGE : use);
-        if (isRetained) {
-            file.writePaced(flushedBytes, content);
+        if (isRetained || directory.movesUploads()) { file.writePaced(flushedBytes, content);
         } else {
             file.write(flushedBytes, content.asByteBuffer());
         }

@@ -1,5 +1,6 @@
 package io.livemirror.storage.object;
 
+import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.memory.NativeMemory;
@@ -23,6 +24,7 @@ public final class SpillDirectory implements AutoCloseable {
     private final Deque<MemorySegment> freeBuffers = new ArrayDeque<>();
     private final RowCopyFiles rowCopyFiles;
     private boolean isClosed;
+private volatile boolean movesUploads;
 
     /** Deletes what an earlier process left in {@code directory}, except row copies. Outputs above {@code bufferBytes} use a file. */
     public SpillDirectory(Disk disk, Path directory, long bufferBytes) throws IOException {
@@ -34,7 +36,16 @@ public final class SpillDirectory implements AutoCloseable {
         diskSpace = disk.measureSpace(directory);
     }
 
-    public RowCopyFiles getRowCopyFiles() {
+    /** Makes the files of large outputs become objects by a rename, if {@code objectStore} can do that. */
+public void enableMovesTo(ObjectStore objectStore) throws IOException {
+movesUploads = objectStore.canMoveFilesFrom(directory);
+}
+
+boolean movesUploads() {
+return movesUploads;
+}
+
+public RowCopyFiles getRowCopyFiles() {
         return rowCopyFiles;
     }
 

@@ -140,9 +140,9 @@ public final class LoadRun implements AutoCloseable {
     public History finishRun(List<FaultWindow> faults) throws SQLException, InterruptedException {
         queries.awaitQueries();
         sampler.close();
-        for (Table table : workload.kind().getTables()) {
-            auditTable(table, table.ordinal(), endMicros);
-        }
+        long auditStartMicros = Timestamps.getCurrentMicros();
+for (Table table : workload.kind().getTables()) { auditTable(table, table.ordinal(), endMicros); }
+progress.printf("Read the tables' checksums in %.1f s%n", (Timestamps.getCurrentMicros() - auditStartMicros) / 1e6);
         long anomalyCount;
         try (Connection connection = endpoints.openConnection(0, DRAIN_TIMEOUT)) {
             anomalyCount = WorkloadQuery.sumColumn(

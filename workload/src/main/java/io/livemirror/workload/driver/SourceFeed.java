@@ -1,5 +1,7 @@
 package io.livemirror.workload.driver;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.livemirror.workload.generator.ChangeSink;
 import io.livemirror.workload.generator.InjectedDefect;
 import io.livemirror.workload.generator.PipelinedSink;
@@ -21,7 +23,8 @@ public final class SourceFeed {
     private final SourceGenerator generator;
     private volatile ChangeDestination destination;
     private ChangeSink sink;
-    private long startMicros;
+    private @Nullable ChangeSink preloadSink;
+private long startMicros;
     private volatile long positionMicros;
     private volatile long changeCount;
     private volatile boolean paused;
@@ -101,6 +104,7 @@ public final class SourceFeed {
 
     synchronized void startChanges(long startMicros) {
         this.startMicros = startMicros;
+preloadSink = null;
         generator.startChanges(startMicros);
         positionMicros = startMicros;
     }
@@ -108,13 +112,19 @@ public final class SourceFeed {
     /** Sends one batch of the transactions that are due at {@code limitMicros}, unless the source is paused. */
     synchronized void sendBatch(long limitMicros) {
         if (!paused && limitMicros > positionMicros) {
-            sendUntil(Math.min(limitMicros, positionMicros + MAX_BATCH_MICROS));
+            sendUntil(Math.min(limitMicros, positionMicros + MAX_BATCH_MICROS), sink);
         }
     }
 
-    synchronized void sendUntil(long limitMicros) {
-        generator.generateUntil(limitMicros, sink);
-        sink.sendHeartbeat(limitMicros);
+    /** Sends a part of the preload, and with {@code hasSpareCore} generates and encodes it on different threads. */
+synchronized void sendPreloadUntil(long limitMicros, boolean hasSpareCore) {
+if (hasSpareCore && preloadSink == null && !(sink instanceof PipelinedSink)) {
+preloadSink = new PipelinedSink(sink);
+}
+sendUntil(limitMicros, Objects.requireNonNullElse(preloadSink, sink));
+}
+
+private void sendUntil(long limitMicros, ChangeSink target) { generator.generateUntil(limitMicros, target); target.sendHeartbeat(limitMicros);
         positionMicros = limitMicros;
         changeCount = generator.getChangeCount();
     }
