@@ -1,6 +1,5 @@
 package io.livemirror.objectstore;
 
-import java.nio.file.AtomicMoveNotSupportedException;
 import static java.nio.file.StandardOpenOption.READ;
 
 import io.livemirror.core.io.Disk;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -83,22 +83,24 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
 
     @Override
-public boolean canMoveFilesFrom(Path directory) throws IOException {
-return Files.exists(directory) && Files.getAttribute(directory, "unix:dev").equals(Files.getAttribute(root, "unix:dev"));
-}
+    public boolean canMoveFilesFrom(Path directory) throws IOException {
+        return Files.exists(directory)
+                && Files.getAttribute(directory, "unix:dev").equals(Files.getAttribute(root, "unix:dev"));
+    }
 
-@Override
-public boolean tryMoveFile(String key, Path file) throws IOException {
-try {
-publishFile(resolveKey(key), file, DirectoryObjectStore::moveUpload);
-return true;
-} catch (AtomicMoveNotSupportedException _) {
-// The two are on different mounts of one device.
-return false;
-}
-}
+    @Override
+    public boolean tryMoveFile(String key, Path file) throws IOException {
+        try {
+            publishFile(resolveKey(key), file, DirectoryObjectStore::moveUpload);
+            return true;
+        } catch (AtomicMoveNotSupportedException _) {
+            // The two are on different mounts of one device.
+            return false;
+        }
+    }
 
-@Override public boolean putIfAbsent(String key, MemorySegment content) throws IOException {
+    @Override
+    public boolean putIfAbsent(String key, MemorySegment content) throws IOException {
         try {
             publish(key, content, (upload, target) -> linkUpload(upload, target));
             return true;
@@ -199,33 +201,33 @@ return false;
     }
 
     private static void moveUpload(Path upload, Path target) throws IOException {
-Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE);
-}
+        Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE);
+    }
 
-private interface Publication {
+    private interface Publication {
         void publish(Path upload, Path target) throws IOException;
     }
 
     private void publish(String key, MemorySegment content, Publication publication) throws IOException {
         Path target = resolveKey(key);
         checkMounted();
-Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
-try (DiskFile file = Disk.LOCAL.openFile(upload)) {
-file.writePaced(0, content);
-publishFile(target, upload, publication);
-} finally {
-Files.deleteIfExists(upload);
-}
-}
+        Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
+        try (DiskFile file = Disk.LOCAL.openFile(upload)) {
+            file.writePaced(0, content);
+            publishFile(target, upload, publication);
+        } finally {
+            Files.deleteIfExists(upload);
+        }
+    }
 
-private void publishFile(Path target, Path upload, Publication publication) throws IOException {
-Path directory = Objects.requireNonNull(target.getParent());
-checkMounted();
-createDirectories(directory);
-publication.publish(upload, target);
-syncDirectory(directory);
-checkMounted();
-}
+    private void publishFile(Path target, Path upload, Publication publication) throws IOException {
+        Path directory = Objects.requireNonNull(target.getParent());
+        checkMounted();
+        createDirectories(directory);
+        publication.publish(upload, target);
+        syncDirectory(directory);
+        checkMounted();
+    }
 
     /** Without the marker, an absent object proves nothing, and a stored one may be only in the mount point. */
     private void checkMounted() throws IOException {

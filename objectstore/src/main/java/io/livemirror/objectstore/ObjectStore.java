@@ -1,9 +1,9 @@
 package io.livemirror.objectstore;
 
-import java.nio.file.Path;
 import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,16 +17,16 @@ public interface ObjectStore extends AutoCloseable {
     void put(String key, MemorySegment content) throws IOException;
 
     /** Returns whether {@link #tryMoveFile} is likely to succeed for the files in the local {@code directory}. */
-default boolean canMoveFilesFrom(Path directory) throws IOException {
-return false;
-}
+    default boolean canMoveFilesFrom(Path directory) throws IOException {
+        return false;
+    }
 
-/** Like {@link #put}, but renames a synced local {@code file} instead of copying it. Returns false, with no effect, if it cannot. */
-default boolean tryMoveFile(String key, Path file) throws IOException {
-return false;
-}
+    /** Like {@link #put}, but renames a synced local {@code file} instead of copying it. Returns false, with no effect, if it cannot. */
+    default boolean tryMoveFile(String key, Path file) throws IOException {
+        return false;
+    }
 
-/** Stores {@code content} unless the key exists, atomically, and returns whether it did. */
+    /** Stores {@code content} unless the key exists, atomically, and returns whether it did. */
     boolean putIfAbsent(String key, MemorySegment content) throws IOException;
 
     byte[] get(String key) throws IOException;

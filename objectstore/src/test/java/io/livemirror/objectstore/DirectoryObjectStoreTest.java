@@ -39,19 +39,20 @@ class DirectoryObjectStoreTest {
     }
 
     @Test
-void movedFileBecomesAnObjectUnlessTheStoreIsUnmounted(@TempDir Path localDirectory) throws IOException {
-DirectoryObjectStore store = new DirectoryObjectStore(root);
-Path file = Files.write(localDirectory.resolve("output"), new byte[] {1, 2, 3});
-assertThat(store.canMoveFilesFrom(localDirectory)).isTrue();
-store.requireMarker("marker");
-assertThatThrownBy(() -> store.tryMoveFile("sources/1/a", file)).hasMessageContaining("not mounted");
-Files.createFile(root.resolve("marker"));
-assertThat(store.tryMoveFile("sources/1/a", file)).isTrue();
-assertThat(store.get("sources/1/a")).containsExactly(1, 2, 3);
-assertThat(file).doesNotExist();
-}
+    void movedFileBecomesAnObjectUnlessTheStoreIsUnmounted(@TempDir Path localDirectory) throws IOException {
+        DirectoryObjectStore store = new DirectoryObjectStore(root);
+        Path file = Files.write(localDirectory.resolve("output"), new byte[] {1, 2, 3});
+        assertThat(store.canMoveFilesFrom(localDirectory)).isTrue();
+        store.requireMarker("marker");
+        assertThatThrownBy(() -> store.tryMoveFile("sources/1/a", file)).hasMessageContaining("not mounted");
+        Files.createFile(root.resolve("marker"));
+        assertThat(store.tryMoveFile("sources/1/a", file)).isTrue();
+        assertThat(store.get("sources/1/a")).containsExactly(1, 2, 3);
+        assertThat(file).doesNotExist();
+    }
 
-@Test void emptyMountPointIsAnOutageAndReceivesNoObject(@TempDir Path parent) throws IOException {
+    @Test
+    void emptyMountPointIsAnOutageAndReceivesNoObject(@TempDir Path parent) throws IOException {
         Path root = parent.resolve("objects");
         MemorySegment content = MemorySegment.ofArray(new byte[1]);
         DirectoryObjectStore mounted = new DirectoryObjectStore(root);

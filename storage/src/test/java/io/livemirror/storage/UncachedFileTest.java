@@ -77,6 +77,16 @@ class UncachedFileTest {
     }
 
     @Test
+    void pageOfARowCopyStaysInThePoolFromItsSecondUse() {
+        scanAndRequestCopies(3);
+        BufferPool pool = pair.uploader.engine.getBufferPool();
+        pool.evictAllBuffers();
+        assertThat(readDeletedRows()).isZero();
+        assertThat(readDeletedRows()).isPositive();
+        assertThat(readDeletedRows()).isZero();
+    }
+
+    @Test
     void damagedRowCopyIsIgnoredAndWrittenAgain() throws IOException {
         scanAndRequestCopies(3);
         for (Path copy : Disk.LOCAL.listFiles(directory.resolve("uploader"))) {
@@ -98,10 +108,14 @@ class UncachedFileTest {
         pair.finishWork(Duration.ofSeconds(1));
     }
 
-    /** Asserts the amounts of the deleted rows, whose ids are their keys. Returns whether that has loaded no block. */
     private boolean readsDeletedRowsFromCopies() {
+        pair.uploader.engine.getBufferPool().evictAllBuffers();
+        return readDeletedRows() == 0;
+    }
+
+    /** Asserts the amounts of the deleted rows, whose ids are their keys. Returns the bytes that this has loaded into the pool. */
+    private long readDeletedRows() {
         BufferPool pool = pair.uploader.engine.getBufferPool();
-        pool.evictAllBuffers();
         long loadedBytes = pool.getLoadedBytes();
         VectorBuffer amounts = new VectorBuffer(DataType.ofNumeric(9, 1));
         try (SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.getWatermark())) {
@@ -115,6 +129,6 @@ class UncachedFileTest {
         assertThat(((LongVector) amounts.toVector()).values())
                 .startsWith(
                         Arrays.stream(DELETED_KEYS).map(key -> key % 1000 * 10).toArray());
-        return pool.getLoadedBytes() == loadedBytes;
+        return pool.getLoadedBytes() - loadedBytes;
     }
 }

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
  * so that the cache misses of different blocks overlap.
  */
 public final class SparseGather {
+    private static final long[] NO_LOCATIONS = {};
     private static final int ADDRESS_SHIFT = Byte.SIZE;
 
     private final BlockHeader firstHeader;
@@ -20,14 +21,32 @@ public final class SparseGather {
     private final long[] values;
 
     /** The address of each value's null flag in bits, or 0. It is empty until a block has nulls. */
-    private long[] nullLocations = {};
+    private long[] nullLocations = NO_LOCATIONS;
 
     private int count;
 
     public SparseGather(BlockHeader firstHeader, int valueCount) {
+        this(firstHeader, valueCount, new long[valueCount]);
+    }
+
+    private SparseGather(BlockHeader firstHeader, int valueCount, long[] locations) {
         this.firstHeader = firstHeader;
-        locations = new long[valueCount];
+        this.locations = locations;
         values = new long[valueCount];
+    }
+
+    /** Returns an instance for values that the caller reads itself, instead of calling {@link #loadValues}. */
+    public static SparseGather createForLoadedValues(BlockHeader header, int valueCount) {
+        return new SparseGather(header, valueCount, NO_LOCATIONS);
+    }
+
+    public void addLoadedValue(long value) {
+        values[count++] = value;
+    }
+
+    public void addLoadedNull() {
+        nullLocations = nullLocations.length == 0 ? new long[values.length] : nullLocations;
+        nullLocations[count++] = 1;
     }
 
     public static boolean isPacked(BlockHeader header) {
@@ -87,14 +106,18 @@ public final class SparseGather {
 
     private void appendCodes(Dictionary dictionary, VectorBuffer target) {
         int offset = target.getRowCount();
-        if (target.acceptsCodes(dictionary)) {
+        if (dictionary.size() > 0 && target.acceptsCodes(dictionary)) {
             int[] codes = target.extendCodes(dictionary, count);
             for (int index = 0; index < count; index++) {
                 codes[offset + index] = (int) values[index];
             }
         } else {
-            for (long code : values) {
-                target.appendRow(dictionary.values(), (int) code);
+            for (int index = 0; index < count; index++) {
+                if (nullLocations.length > 0 && nullLocations[index] != 0) {
+                    target.appendNull();
+                } else {
+                    target.appendRow(dictionary.values(), (int) values[index]);
+                }
             }
         }
     }

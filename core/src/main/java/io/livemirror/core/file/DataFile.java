@@ -250,14 +250,14 @@ public final class DataFile {
         return footer == null || index < 0 ? null : new FileColumnReader(createColumn(footer, index), pool);
     }
 
-    /** Returns the bytes of a column that have been read from the disk, divided by its size. */
+    /** Returns what loading a column has cost queries so far, in loads of all of it from the page cache. */
     public double computeDiskReadFactor(int columnId) {
         Footer footer = loadedFooter;
         int index = footer == null ? -1 : footer.findColumnIndex(columnId);
         FileColumn column = footer == null || index < 0 ? null : footer.columns.get(index);
         return column == null
                 ? 0
-                : (double) column.diskReadBytes.get()
+                : (double) column.weightedLoadBytes.get()
                         / Math.max(1, column.directoryExtent.getEndOffset() - column.startOffset);
     }
 

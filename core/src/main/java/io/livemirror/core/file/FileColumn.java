@@ -32,7 +32,8 @@ final class FileColumn {
     final Supplier<SymbolTable> symbolSupplier = this::getSymbols;
     private final BlockRemovalListener removalListener;
 
-    final AtomicLong diskReadBytes = new AtomicLong();
+    /** The bytes that queries have loaded into the pool, each weighted by its cost. */
+    final AtomicLong weightedLoadBytes = new AtomicLong();
 
     /** Negative until a reader has computed it. */
     volatile int maxByteLength = -1;

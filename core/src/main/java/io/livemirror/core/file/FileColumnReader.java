@@ -44,6 +44,9 @@ public final class FileColumnReader implements EncodedColumn {
     /** With more rows, opening a block is a small part of the cost of gathering them. */
     private static final int MAX_SPARSE_ROWS_PER_BLOCK = 96;
 
+    /** A load from the disk counts as this many from the page cache, and as twice that while the pool is full. */
+    private static final int DISK_LOAD_WEIGHT = 2;
+
     private static final int[] FIRST_ROW_INDEX = {0};
 
     private final FileColumn column;
@@ -416,9 +419,12 @@ public final class FileColumnReader implements EncodedColumn {
     private long loadSlots(int index, int endIndex, Extent extent, int previousScore) {
         long endOffset = getExtent(endIndex - 1).getEndOffset();
         LocalRange uncached = column.file.file().findUncachedRange(extent.offset(), endOffset);
+        if (IoClass.getCurrent() != IoClass.MAINTENANCE) {
+            int weight = uncached == null ? 1 : DISK_LOAD_WEIGHT * (pool.isEvicting(BufferPool.Region.COLUMNS) ? 2 : 1);
+            column.weightedLoadBytes.addAndGet(weight * (endOffset - extent.offset()));
+        }
         if (uncached != null) {
             hasReadDisk = true;
-            column.diskReadBytes.addAndGet(endOffset - extent.offset());
             long address = endOffset - extent.offset() > ReadBatch.MAX_READ_BYTES
                     ? 0
                     : tryLoadFromDisk(uncached, index, endIndex, extent, previousScore);

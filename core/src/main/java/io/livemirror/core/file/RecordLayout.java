@@ -9,12 +9,12 @@ import io.livemirror.core.encoding.DictionaryBlock;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.NumericBlock;
 import io.livemirror.core.encoding.PackedBlock;
+import io.livemirror.core.encoding.SparseGather;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import java.io.IOException;
@@ -109,6 +109,14 @@ public final class RecordLayout {
         } finally {
             reader.releaseBlocks();
         }
+    }
+
+    public BufferPool getPool() {
+        return pool;
+    }
+
+    public int getPageCount() {
+        return Math.ceilDiv(rowCount, pageRecordCount);
     }
 
     public int getRecordBytes() {
@@ -272,28 +280,24 @@ public final class RecordLayout {
 
         @Override
         public void gather(int[] gatheredIndexes, int from, int to, VectorBuffer target) {
+            SparseGather values = SparseGather.createForLoadedValues(field.header, to - from);
             for (int index = from; index < to; index++) {
-                int recordIndex = Arrays.binarySearch(rowIndexes, gatheredIndexes[index]);
+                int rowIndex = gatheredIndexes[index];
+                int recordIndex = index < rowIndexes.length && rowIndexes[index] == rowIndex
+                        ? index
+                        : Arrays.binarySearch(rowIndexes, rowIndex);
                 if (recordIndex < 0) {
-                    stored.gather(gatheredIndexes, index, index + 1, target);
+                    stored.gather(gatheredIndexes, from, to, target);
+                    return;
+                }
+                long difference = field.readDifference(records, recordIndex * recordBytes);
+                if (field.hasNulls && difference == 0) {
+                    values.addLoadedNull();
                 } else {
-                    appendValue(field.readDifference(records, recordIndex * recordBytes), target);
+                    values.addLoadedValue(field.base + difference);
                 }
             }
-        }
-
-        private void appendValue(long difference, VectorBuffer target) {
-            long value = field.base + difference;
-            if (field.hasNulls && difference == 0) {
-                target.appendNull();
-            } else if (field.header.encoding() == BlockHeader.Encoding.PACKED) {
-                target.appendLong(value);
-            } else if (field.header.encoding() == BlockHeader.Encoding.NUMERIC) {
-                target.appendNumeric(value, field.header.prefixLength());
-            } else {
-                BytesVector entries = field.column.getDictionary().values();
-                target.appendBytes(entries.data(), entries.starts()[(int) value], entries.lengths()[(int) value]);
-            }
+            values.appendValues(field.column.dictionarySupplier, target);
         }
     }
 }

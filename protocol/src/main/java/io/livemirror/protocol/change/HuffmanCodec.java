@@ -25,12 +25,12 @@ final class HuffmanCodec {
     private static final int MIN_CONTEXT_BYTES = 2048;
 
     /** A longer text is sampled first, because counting and encoding it without contexts takes half of the time. */
-private static final int MIN_SAMPLED_BYTES = 1 << 16;
+    private static final int MIN_SAMPLED_BYTES = 1 << 16;
 
-private static final int SAMPLE_COUNT = 32;
-private static final int SAMPLE_BYTES = 256;
+    private static final int SAMPLE_COUNT = 32;
+    private static final int SAMPLE_BYTES = 256;
 
-private static final byte[] CONTEXTS = new byte[SymbolSet.MAX_SIZE];
+    private static final byte[] CONTEXTS = new byte[SymbolSet.MAX_SIZE];
 
     /** A symbol after which the context is 0. */
     private static final int FIRST_CONTEXT_SYMBOL = 'a';
@@ -73,17 +73,18 @@ private static final byte[] CONTEXTS = new byte[SymbolSet.MAX_SIZE];
 
     /** Writes nothing unless that saves an eighth. */
     private boolean tryEncodeText(BatchOutput output, byte[] text, int length) {
-        boolean mayUseContexts = length >= MIN_CONTEXT_BYTES && (length < MIN_SAMPLED_BYTES || sampleGainsFromContexts(text, length));
-if (mayUseContexts) {
-countSymbols(text, length);
-} else {
-countWithoutContexts(text, length);
-}
-HuffmanCode[] codes = singleCode;
-int bitCount = singleCode[0].buildCode(counts);
-if (mayUseContexts) {
-int contextBitCount = buildContextCodes();
-if (estimateBytes(contextCodes, contextBitCount) < estimateBytes(codes, bitCount)) {
+        boolean mayUseContexts =
+                length >= MIN_CONTEXT_BYTES && (length < MIN_SAMPLED_BYTES || sampleGainsFromContexts(text, length));
+        if (mayUseContexts) {
+            countSymbols(text, length);
+        } else {
+            countWithoutContexts(text, length);
+        }
+        HuffmanCode[] codes = singleCode;
+        int bitCount = singleCode[0].buildCode(counts);
+        if (mayUseContexts) {
+            int contextBitCount = buildContextCodes();
+            if (estimateBytes(contextCodes, contextBitCount) < estimateBytes(codes, bitCount)) {
                 codes = contextCodes;
                 bitCount = contextBitCount;
             }
@@ -95,66 +96,72 @@ if (estimateBytes(contextCodes, contextBitCount) < estimateBytes(codes, bitCount
         for (int context = 0; context < codes.length; context++) {
             codes[context].writeCode(output, symbolCodes, context * SymbolSet.MAX_SIZE);
         }
-        
+
         int directoryStart = output.advance(STREAM_COUNT * Integer.BYTES);
         int start = output.advance((bitCount + 7) / 8);
         for (int stream = 0, bitOffset = 0; stream < STREAM_COUNT; stream++) {
             int end = computeStreamStart(stream + 1, length);
-            bitOffset =
-                    encodeStream(text, computeStreamStart(stream, length), end, codes.length > 1, output.getBytes(), start, bitOffset);
+            bitOffset = encodeStream(
+                    text,
+                    computeStreamStart(stream, length),
+                    end,
+                    codes.length > 1,
+                    output.getBytes(),
+                    start,
+                    bitOffset);
             ByteArrays.putInt(output.getBytes(), directoryStart + stream * Integer.BYTES, bitOffset);
         }
         return true;
     }
 
     private int buildContextCodes() {
-int bitCount = 0;
-for (int context = 0; context < CONTEXT_COUNT; context++) {
-System.arraycopy(contextCounts, context * counts.length, counts, 0, counts.length);
-bitCount += contextCodes[context].buildCode(counts);
-}
-return bitCount;
-}
+        int bitCount = 0;
+        for (int context = 0; context < CONTEXT_COUNT; context++) {
+            System.arraycopy(contextCounts, context * counts.length, counts, 0, counts.length);
+            bitCount += contextCodes[context].buildCode(counts);
+        }
+        return bitCount;
+    }
 
-/** Returns whether contexts save a 32nd of a sample's bits. */
-private boolean sampleGainsFromContexts(byte[] text, int length) {
-Arrays.fill(contextCounts, 0);
-for (int sampleIndex = 0; sampleIndex < SAMPLE_COUNT; sampleIndex++) {
-int start = length / SAMPLE_COUNT * sampleIndex;
-countStream(text, start, start + SAMPLE_BYTES);
-}
-sumContextCounts();
-int bitCount = singleCode[0].buildCode(counts);
-return buildContextCodes() < bitCount - bitCount / 32;
-}
+    /** Returns whether contexts save a 32nd of a sample's bits. */
+    private boolean sampleGainsFromContexts(byte[] text, int length) {
+        Arrays.fill(contextCounts, 0);
+        for (int sampleIndex = 0; sampleIndex < SAMPLE_COUNT; sampleIndex++) {
+            int start = length / SAMPLE_COUNT * sampleIndex;
+            countStream(text, start, start + SAMPLE_BYTES);
+        }
+        sumContextCounts();
+        int bitCount = singleCode[0].buildCode(counts);
+        return buildContextCodes() < bitCount - bitCount / 32;
+    }
 
-/** Consecutive bytes use the counters of different contexts, so that equal ones do not wait for each other. */
-private void countWithoutContexts(byte[] text, int length) {
-int[] target = contextCounts;
-Arrays.fill(target, 0);
-int index = 0;
-for (; index <= length - CONTEXT_COUNT; index += CONTEXT_COUNT) {
-target[text[index] & 0xFF]++;
-target[SymbolSet.MAX_SIZE + (text[index + 1] & 0xFF)]++;
-target[2 * SymbolSet.MAX_SIZE + (text[index + 2] & 0xFF)]++;
-target[3 * SymbolSet.MAX_SIZE + (text[index + 3] & 0xFF)]++;
-}
-for (; index < length; index++) {
-target[text[index] & 0xFF]++;
-}
-sumContextCounts();
-}
+    /** Consecutive bytes use the counters of different contexts, so that equal ones do not wait for each other. */
+    private void countWithoutContexts(byte[] text, int length) {
+        int[] target = contextCounts;
+        Arrays.fill(target, 0);
+        int index = 0;
+        for (; index <= length - CONTEXT_COUNT; index += CONTEXT_COUNT) {
+            target[text[index] & 0xFF]++;
+            target[SymbolSet.MAX_SIZE + (text[index + 1] & 0xFF)]++;
+            target[2 * SymbolSet.MAX_SIZE + (text[index + 2] & 0xFF)]++;
+            target[3 * SymbolSet.MAX_SIZE + (text[index + 3] & 0xFF)]++;
+        }
+        for (; index < length; index++) {
+            target[text[index] & 0xFF]++;
+        }
+        sumContextCounts();
+    }
 
-private void countSymbols(byte[] text, int length) {
+    private void countSymbols(byte[] text, int length) {
         Arrays.fill(contextCounts, 0);
         for (int stream = 0; stream < STREAM_COUNT; stream++) {
             countStream(text, computeStreamStart(stream, length), computeStreamStart(stream + 1, length));
         }
-sumContextCounts();
-}
+        sumContextCounts();
+    }
 
-private void sumContextCounts() {
-Arrays.fill(counts, 0);
+    private void sumContextCounts() {
+        Arrays.fill(counts, 0);
         for (int offset = 0; offset < contextCounts.length; offset += counts.length) {
             for (int symbol = 0; symbol < counts.length; symbol++) {
                 counts[symbol] += contextCounts[offset + symbol];
@@ -179,7 +186,8 @@ Arrays.fill(counts, 0);
     }
 
     /** Returns the bit offset after the codes. */
-    private int encodeStream(byte[] text, int from, int to, boolean hasContexts, byte[] target, int start, int bitOffset) {
+    private int encodeStream(
+            byte[] text, int from, int to, boolean hasContexts, byte[] target, int start, int bitOffset) {
         int position = start + (bitOffset >>> 3);
         int usedBitCount = bitOffset & 7;
         long word = target[position] & ((1 << usedBitCount) - 1);
@@ -188,10 +196,10 @@ Arrays.fill(counts, 0);
         int index = from;
         for (; index <= to - GROUP_SIZE; index += GROUP_SIZE) {
             int first = findCode(codes, hasContexts, previous, text[index]);
-int second = findCode(codes, hasContexts, text[index], text[index + 1]);
-int third = findCode(codes, hasContexts, text[index + 1], text[index + 2]);
-previous = text[index + 3];
-int fourth = findCode(codes, hasContexts, text[index + 2], previous);
+            int second = findCode(codes, hasContexts, text[index], text[index + 1]);
+            int third = findCode(codes, hasContexts, text[index + 1], text[index + 2]);
+            previous = text[index + 3];
+            int fourth = findCode(codes, hasContexts, text[index + 2], previous);
             // A shift uses only the low bits of a code, or of a sum of codes, which are its length.
             long firstPair = first >>> Byte.SIZE | (long) (second >>> Byte.SIZE) << first;
             long secondPair = third >>> Byte.SIZE | (long) (fourth >>> Byte.SIZE) << third;
@@ -214,8 +222,8 @@ int fourth = findCode(codes, hasContexts, text[index + 2], previous);
 
     /** The last mask only spares the bounds check. */
     private static int findCode(int[] codes, boolean hasContexts, int previous, int symbol) {
-int context = hasContexts ? CONTEXTS[previous & 0xFF] : 0;
-return codes[(context << Byte.SIZE | (symbol & 0xFF)) & (codes.length - 1)];
+        int context = hasContexts ? CONTEXTS[previous & 0xFF] : 0;
+        return codes[(context << Byte.SIZE | (symbol & 0xFF)) & (codes.length - 1)];
     }
 
     private static int computeStreamStart(int stream, int length) {

@@ -14,8 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the files of one table that get a {@link RowCopy}. None does until a column that cached aggregates read has come from
- * the disk repeatedly, which shows that memory does not keep it. Then each older file does that has read such a column from the disk.
+ * Chooses the files of one table that get a {@link RowCopy}. None does until a column that cached aggregates read has been loaded
+ * repeatedly, which shows that the pool does not keep it. Then the older files get theirs sooner.
  */
 final class RowCopyPlanner {
     private static final int MAX_VISITED_GROUP_COUNT = 256;
@@ -24,9 +24,13 @@ final class RowCopyPlanner {
     private static final int SAMPLED_GROUP_COUNT = 8;
 
     private static final int MAX_TASK_ROW_COUNT = 1 << 22;
-    private static final double MIN_REPEATED_READ_FACTOR = 2;
 
-    /** Many of the newest rows change, so their blocks are cheaper to keep in memory than to read by row. */
+    /** Of {@link FileData#computeDiskReadFactor}. A full pool admits a block at its second load, so two are normal. */
+    private static final double MIN_LOAD_COST = 3.5;
+
+    private static final double MIN_FURTHER_LOAD_COST = 1.5;
+
+    /** The files of the newest rows are soon rewritten. */
     private static final int RECENT_ROW_ID_COUNT = 1 << 21;
 
     private final SourceContext source;
@@ -92,8 +96,9 @@ final class RowCopyPlanner {
                 || file.getCopiedColumnIds().containsAll(columnIds)) {
             return false;
         }
-        double readFactor = file.computeDiskReadFactor(columnIds);
+
         boolean isRecent = group.getEndRowId() > table.getNextRowId() - RECENT_ROW_ID_COUNT;
-        return (demand.hasCopies() && !isRecent) ? readFactor > 0 : readFactor >= MIN_REPEATED_READ_FACTOR;
+        return file.computeDiskReadFactor(columnIds)
+                >= (demand.hasCopies() && !isRecent ? MIN_FURTHER_LOAD_COST : MIN_LOAD_COST);
     }
 }

@@ -1,6 +1,5 @@
 package io.livemirror.storage.object;
 
-import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.core.Checksums;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.io.Disk;
@@ -10,6 +9,7 @@ import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.io.WriteCounters;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
+import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.memory.SpillCache;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -133,27 +133,27 @@ public final class ObjectOutput extends OutputStream {
     }
 
     /** Stores the content as {@code key}. Afterwards this can only be closed. */
-void storeContent(ObjectStore store, String key) throws IOException {
-if (file != null && directory.movesUploads()) {
-flushBuffer(false);
-if (store.tryMoveFile(key, path)) {
-return;
-}
-}
-readContent(content -> store.put(key, content));
-}
+    void storeContent(ObjectStore store, String key) throws IOException {
+        if (file != null && directory.movesUploads()) {
+            flushBuffer(false);
+            if (store.tryMoveFile(key, path)) {
+                return;
+            }
+        }
+        readContent(content -> store.put(key, content));
+    }
 
-interface ContentConsumer {
-void acceptContent(MemorySegment content) throws IOException;
-}
+    interface ContentConsumer {
+        void acceptContent(MemorySegment content) throws IOException;
+    }
 
-/** Passes the content, which is valid only during the call, to {@code consumer}. */
-void readContent(ContentConsumer consumer) throws IOException {
-if (file == null) {
-consumer.acceptContent(buffer.asSlice(0, bufferedBytes));
-return;
-}
-flushBuffer(false);
+    /** Passes the content, which is valid only during the call, to {@code consumer}. */
+    void readContent(ContentConsumer consumer) throws IOException {
+        if (file == null) {
+            consumer.acceptContent(buffer.asSlice(0, bufferedBytes));
+            return;
+        }
+        flushBuffer(false);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mapped = disk.mapFile(path, arena);
             MemorySegment content = NativeMemory.getSegment(mapped.address(), mapped.byteSize());
@@ -185,7 +185,8 @@ flushBuffer(false);
         updateChecksum();
         directory.checkRoomForFile(
                 bufferedBytes, isRetained && use == DiskSpace.Use.UPLOADS ? DiskSpace.Use.STORAGE : use);
-        if (isRetained || directory.movesUploads()) { file.writePaced(flushedBytes, content);
+        if (isRetained || directory.movesUploads()) {
+            file.writePaced(flushedBytes, content);
         } else {
             file.write(flushedBytes, content.asByteBuffer());
         }

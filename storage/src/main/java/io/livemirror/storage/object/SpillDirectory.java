@@ -1,9 +1,9 @@
 package io.livemirror.storage.object;
 
-import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.memory.NativeMemory;
+import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -24,7 +24,7 @@ public final class SpillDirectory implements AutoCloseable {
     private final Deque<MemorySegment> freeBuffers = new ArrayDeque<>();
     private final RowCopyFiles rowCopyFiles;
     private boolean isClosed;
-private volatile boolean movesUploads;
+    private volatile boolean movesUploads;
 
     /** Deletes what an earlier process left in {@code directory}, except row copies. Outputs above {@code bufferBytes} use a file. */
     public SpillDirectory(Disk disk, Path directory, long bufferBytes) throws IOException {
@@ -37,15 +37,15 @@ private volatile boolean movesUploads;
     }
 
     /** Makes the files of large outputs become objects by a rename, if {@code objectStore} can do that. */
-public void enableMovesTo(ObjectStore objectStore) throws IOException {
-movesUploads = objectStore.canMoveFilesFrom(directory);
-}
+    public void enableMovesTo(ObjectStore objectStore) throws IOException {
+        movesUploads = objectStore.canMoveFilesFrom(directory);
+    }
 
-boolean movesUploads() {
-return movesUploads;
-}
+    boolean movesUploads() {
+        return movesUploads;
+    }
 
-public RowCopyFiles getRowCopyFiles() {
+    public RowCopyFiles getRowCopyFiles() {
         return rowCopyFiles;
     }
 

@@ -1,5 +1,8 @@
 package io.livemirror.storage.rowgroup;
 
+import io.livemirror.core.buffer.BufferAllocation;
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.buffer.BufferTable;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.core.file.RecordLayout;
@@ -7,6 +10,7 @@ import io.livemirror.core.io.LocalRange;
 import io.livemirror.core.io.ReadBatch;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.memory.Layouts;
+import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.object.RowCopyFiles;
 import java.io.IOException;
@@ -19,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A local, row-major copy of the columns of one data file that cached aggregates read. Subtracting a deleted row then takes one
- * disk read, and not one per column. It is only a cache: after any failure, readers use the data file. Thread-safe.
+ * page, and not a block of each column. The pool keeps the pages that are used often. A copy is only a cache: after any failure,
+ * readers use the data file. Thread-safe.
  */
 public final class RowCopy implements AutoCloseable {
     private static final ThreadLocal<MemorySegment> PAGE_BUFFERS =
@@ -28,8 +33,10 @@ public final class RowCopy implements AutoCloseable {
     private final Supplier<@Nullable RecordLayout> layoutFactory;
     private final ReadableFile file;
     private final RowCopyFiles files;
-    private volatile @Nullable RecordLayout cachedLayout;
+    private volatile @Nullable Pages cachedPages;
     private volatile boolean isDamaged;
+
+    private record Pages(RecordLayout layout, BufferTable buffers) {}
 
     /** Takes over {@code file}. Its layout reads the data file's directories, so it is created on first use. */
     public RowCopy(Supplier<@Nullable RecordLayout> layoutFactory, ReadableFile file, RowCopyFiles files) {
@@ -64,12 +71,12 @@ public final class RowCopy implements AutoCloseable {
 
     /** Adds the reads of the ascending {@code rowIndexes} to {@code batch}. The result is usable once those have run. */
     public @Nullable Records requestRecords(int[] rowIndexes, ReadBatch batch) {
-        RecordLayout layout = cachedLayout == null ? layoutFactory.get() : cachedLayout;
-        cachedLayout = layout;
-        if (layout == null) {
+        Pages pages = findPages();
+        if (pages == null) {
             isDamaged = true;
             return null;
         }
+        RecordLayout layout = pages.layout;
         Records records = new Records(layout, rowIndexes);
         for (int index = 0; index < rowIndexes.length; ) {
             int from = index++;
@@ -77,10 +84,21 @@ public final class RowCopy implements AutoCloseable {
             while (index < rowIndexes.length && layout.getPagePosition(rowIndexes[index]) == position) {
                 index++;
             }
-            int to = index;
-            requestPage(position, batch, page -> records.copyFromPage(position, page, from, to));
+            if (!tryCopyFromPool(pages, position, records, from, index)) {
+                requestPage(pages, position, records, from, index, batch);
+            }
         }
         return records;
+    }
+
+    private @Nullable Pages findPages() {
+        Pages pages = cachedPages;
+        if (pages == null) {
+            RecordLayout layout = layoutFactory.get();
+            pages = layout == null ? null : new Pages(layout, new BufferTable(layout.getPageCount()));
+            cachedPages = pages;
+        }
+        return pages;
     }
 
     /** The records of some rows. For one thread. */
@@ -96,20 +114,18 @@ public final class RowCopy implements AutoCloseable {
             bytes = new byte[rowIndexes.length * recordLayout.getRecordBytes() + Long.BYTES];
         }
 
-        private void copyFromPage(long position, MemorySegment page, int from, int to) {
-            if (recordLayout.isPageValid(position, page)) {
-                int recordBytes = recordLayout.getRecordBytes();
-                for (int index = from; index < to; index++) {
-                    MemorySegment.copy(
-                            page,
-                            Layouts.BYTE,
-                            recordLayout.getRecordOffset(rowIndexes[index]),
-                            bytes,
-                            index * recordBytes,
-                            recordBytes);
-                }
-                copiedCount += to - from;
+        private void copyFromPage(MemorySegment page, int from, int to) {
+            int recordBytes = recordLayout.getRecordBytes();
+            for (int index = from; index < to; index++) {
+                MemorySegment.copy(
+                        page,
+                        Layouts.BYTE,
+                        recordLayout.getRecordOffset(rowIndexes[index]),
+                        bytes,
+                        index * recordBytes,
+                        recordBytes);
             }
+            copiedCount += to - from;
         }
 
         /** Returns a view of {@code reader} that gathers the rows from these records. It need not be closed. */
@@ -122,7 +138,32 @@ public final class RowCopy implements AutoCloseable {
         }
     }
 
-    private void requestPage(long position, ReadBatch batch, Consumer<MemorySegment> consumer) {
+    private static int getPageIndex(long position) {
+        return (int) (position / RecordLayout.PAGE_BYTES);
+    }
+
+    private static boolean tryCopyFromPool(Pages pages, long position, Records records, int from, int to) {
+        int pageIndex = getPageIndex(position);
+        long address = pages.buffers.tryPin(pageIndex);
+        if (address == 0) {
+            return false;
+        }
+        try {
+            pages.layout.getPool().recordAccess(pages.buffers, pageIndex, BufferPool.Access.BLOCK);
+            records.copyFromPage(NativeMemory.getSegment(address, RecordLayout.PAGE_BYTES), from, to);
+            return true;
+        } finally {
+            pages.buffers.releasePin(pageIndex);
+        }
+    }
+
+    private void requestPage(Pages pages, long position, Records records, int from, int to, ReadBatch batch) {
+        Consumer<MemorySegment> consumer = page -> {
+            if (pages.layout.isPageValid(position, page)) {
+                records.copyFromPage(page, from, to);
+                offerToPool(pages, getPageIndex(position), page);
+            }
+        };
         LocalRange range = file.findUncachedRange(position, position + RecordLayout.PAGE_BYTES);
         if (range != null) {
             batch.addRead(range, consumer);
@@ -137,8 +178,23 @@ public final class RowCopy implements AutoCloseable {
         }
     }
 
+    private static void offerToPool(Pages pages, int pageIndex, MemorySegment page) {
+        BufferPool pool = pages.layout.getPool();
+        int previousScore = pool.recordAccess(pages.buffers, pageIndex, BufferPool.Access.BLOCK);
+        if (pool.admitsReusedPage(previousScore)) {
+            try (BufferAllocation allocation = pool.allocateBlocks(previousScore, page.byteSize())) {
+                allocation.publishBuffer(
+                        pages.buffers, pageIndex, allocation.getMemory().copyFrom(page));
+            }
+        }
+    }
+
     @Override
     public void close() {
+        Pages pages = cachedPages;
+        if (pages != null) {
+            pages.buffers.markClosed();
+        }
         files.releaseFile(file);
     }
 

@@ -55,14 +55,15 @@ public final class ChangeDriver implements AutoCloseable {
     public void sendPreload(DoubleConsumer progressListener) {
         long stepCount = 1 + workload.countPreloadChanges() / PRELOAD_ROWS_PER_STEP;
         boolean hasSpareCores = Runtime.getRuntime().availableProcessors() > 2 * feeds.size();
-try (ExecutorService executor =
+        try (ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
             // All sources advance together, because the slowest one determines what the cluster can flush.
             for (long step = 1; step <= stepCount; step++) {
                 long limitMicros =
                         workload.epochMicros() - SourceGenerator.PRELOAD_MICROS * (stepCount - step) / stepCount;
                 feeds.stream()
-                        .map(feed -> CompletableFuture.runAsync(() -> feed.sendPreloadUntil(limitMicros, hasSpareCores), executor))
+                        .map(feed -> CompletableFuture.runAsync(
+                                () -> feed.sendPreloadUntil(limitMicros, hasSpareCores), executor))
                         .toList()
                         .forEach(CompletableFuture::join);
                 progressListener.accept((double) step / stepCount);

@@ -141,8 +141,11 @@ public final class LoadRun implements AutoCloseable {
         queries.awaitQueries();
         sampler.close();
         long auditStartMicros = Timestamps.getCurrentMicros();
-for (Table table : workload.kind().getTables()) { auditTable(table, table.ordinal(), endMicros); }
-progress.printf("Read the tables' checksums in %.1f s%n", (Timestamps.getCurrentMicros() - auditStartMicros) / 1e6);
+        for (Table table : workload.kind().getTables()) {
+            auditTable(table, table.ordinal(), endMicros);
+        }
+        progress.printf(
+                "Read the tables' checksums in %.1f s%n", (Timestamps.getCurrentMicros() - auditStartMicros) / 1e6);
         long anomalyCount;
         try (Connection connection = endpoints.openConnection(0, DRAIN_TIMEOUT)) {
             anomalyCount = WorkloadQuery.sumColumn(

@@ -1,7 +1,5 @@
 package io.livemirror.workload.driver;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.livemirror.workload.generator.ChangeSink;
 import io.livemirror.workload.generator.InjectedDefect;
 import io.livemirror.workload.generator.PipelinedSink;
@@ -9,6 +7,8 @@ import io.livemirror.workload.generator.SourceGenerator;
 import io.livemirror.workload.history.Acknowledgement;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.model.Workload;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Connects one source's generator to its destination. Its methods exclude each other. */
 public final class SourceFeed {
@@ -24,7 +24,7 @@ public final class SourceFeed {
     private volatile ChangeDestination destination;
     private ChangeSink sink;
     private @Nullable ChangeSink preloadSink;
-private long startMicros;
+    private long startMicros;
     private volatile long positionMicros;
     private volatile long changeCount;
     private volatile boolean paused;
@@ -104,7 +104,7 @@ private long startMicros;
 
     synchronized void startChanges(long startMicros) {
         this.startMicros = startMicros;
-preloadSink = null;
+        preloadSink = null;
         generator.startChanges(startMicros);
         positionMicros = startMicros;
     }
@@ -117,14 +117,16 @@ preloadSink = null;
     }
 
     /** Sends a part of the preload, and with {@code hasSpareCore} generates and encodes it on different threads. */
-synchronized void sendPreloadUntil(long limitMicros, boolean hasSpareCore) {
-if (hasSpareCore && preloadSink == null && !(sink instanceof PipelinedSink)) {
-preloadSink = new PipelinedSink(sink);
-}
-sendUntil(limitMicros, Objects.requireNonNullElse(preloadSink, sink));
-}
+    synchronized void sendPreloadUntil(long limitMicros, boolean hasSpareCore) {
+        if (hasSpareCore && preloadSink == null && !(sink instanceof PipelinedSink)) {
+            preloadSink = new PipelinedSink(sink);
+        }
+        sendUntil(limitMicros, Objects.requireNonNullElse(preloadSink, sink));
+    }
 
-private void sendUntil(long limitMicros, ChangeSink target) { generator.generateUntil(limitMicros, target); target.sendHeartbeat(limitMicros);
+    private void sendUntil(long limitMicros, ChangeSink target) {
+        generator.generateUntil(limitMicros, target);
+        target.sendHeartbeat(limitMicros);
         positionMicros = limitMicros;
         changeCount = generator.getChangeCount();
     }

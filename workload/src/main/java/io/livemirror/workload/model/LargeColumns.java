@@ -18,15 +18,16 @@ final class LargeColumns {
     private static final int DIGITS_PER_HASH = Long.SIZE / BITS_PER_DIGIT;
 
     /** The two digits of each 12 bits. */
-private static final short[] DIGIT_PAIRS = new short[1 << (2 * BITS_PER_DIGIT)];
+    private static final short[] DIGIT_PAIRS = new short[1 << (2 * BITS_PER_DIGIT)];
 
-static {
-for (int bits = 0; bits < DIGIT_PAIRS.length; bits++) {
-DIGIT_PAIRS[bits] = (short) (BASE64_DIGITS[bits % BASE64_DIGITS.length] | BASE64_DIGITS[bits >>> BITS_PER_DIGIT] << Byte.SIZE);
-}
-}
+    static {
+        for (int bits = 0; bits < DIGIT_PAIRS.length; bits++) {
+            DIGIT_PAIRS[bits] = (short)
+                    (BASE64_DIGITS[bits % BASE64_DIGITS.length] | BASE64_DIGITS[bits >>> BITS_PER_DIGIT] << Byte.SIZE);
+        }
+    }
 
-private LargeColumns() {}
+    private LargeColumns() {}
 
     static List<Column> convertColumns(List<Column> defaultColumns) {
         return Stream.concat(
@@ -48,9 +49,12 @@ private LargeColumns() {}
         for (int start = 0; start < length; start += DIGITS_PER_HASH) {
             long bits = Hashing.mixBits(value + start * Hashing.GOLDEN_GAMMA);
             // The last pair can have one excess digit, for which the target has room.
-for (int offset = 0; offset < DIGITS_PER_HASH && start + offset < length; offset += 2) {
-ByteArrays.putShort(target, start + offset, DIGIT_PAIRS[(int) (bits >>> (offset * BITS_PER_DIGIT)) & (DIGIT_PAIRS.length - 1)]);
-}
+            for (int offset = 0; offset < DIGITS_PER_HASH && start + offset < length; offset += 2) {
+                ByteArrays.putShort(
+                        target,
+                        start + offset,
+                        DIGIT_PAIRS[(int) (bits >>> (offset * BITS_PER_DIGIT)) & (DIGIT_PAIRS.length - 1)]);
+            }
         }
         return length;
     }
