@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import io.livemirror.execution.scan.Stripes;
 import io.livemirror.log.wal.Fields;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -14,16 +15,26 @@ import java.util.stream.Stream;
  * @param standbySources the node's sources that another replica reads, and whose cached aggregates it keeps to take over
  */
 record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> sources, List<Source> standbySources) {
-    /** A source whose first {@code deliveredRowCount} output rows another replica has already delivered. */
-    record Source(int id, String name, long deliveredRowCount) {}
+    static final int OWN_REPLICA = 0;
+
+    /**
+     * The stripes of a source, whose first {@code deliveredRowCount} output rows another node has already delivered.
+     *
+     * @param replicaNodeId the node that pins the source for a scan worker, or {@link #OWN_REPLICA}
+     */
+    record Source(int id, String name, long deliveredRowCount, Stripes stripes, int replicaNodeId) {}
 
     static FragmentAssignment readFrom(ByteBuffer message) {
         return new FragmentAssignment(message.getLong(), message.getLong(), readSources(message), readSources(message));
     }
 
+    boolean isForScanWorker() {
+        return !sources.isEmpty() && sources.getFirst().replicaNodeId != OWN_REPLICA;
+    }
+
     ByteBuffer encodeAssignment() {
         int sourceBytes = Stream.concat(sources.stream(), standbySources.stream())
-                .mapToInt(source -> 2 * Integer.BYTES + Long.BYTES + 3 * source.name.length())
+                .mapToInt(source -> 3 * Integer.BYTES + 3 * Long.BYTES + 3 * source.name.length())
                 .sum();
         ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + sourceBytes)
                 .putLong(snapshotId)
@@ -35,18 +46,31 @@ record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> so
 
     private static List<Source> readSources(ByteBuffer message) {
         List<Source> sources = new ArrayList<>();
-        for (int count = message.getInt(); count > 0; count--) {
+        int signedCount = message.getInt();
+        while (sources.size() < Math.abs(signedCount)) {
             sources.add(new Source(
-                    message.getInt(), new String(Fields.getBytes(message), StandardCharsets.UTF_8), message.getLong()));
+                    message.getInt(),
+                    new String(Fields.getBytes(message), StandardCharsets.UTF_8),
+                    message.getLong(),
+                    signedCount < 0 ? new Stripes(message.getLong(), message.getLong()) : Stripes.ALL,
+                    signedCount < 0 ? message.getInt() : OWN_REPLICA));
         }
         return sources;
     }
 
+    /** A negated count, which needs feature level 3, announces the stripes and the replicas. */
     private static void writeSources(ByteBuffer buffer, List<Source> sources) {
-        buffer.putInt(sources.size());
+        boolean hasStripes = sources.stream()
+                .anyMatch(source -> !source.stripes.hasAllRows() || source.replicaNodeId != OWN_REPLICA);
+        buffer.putInt(hasStripes ? -sources.size() : sources.size());
         for (Source source : sources) {
             Fields.putBytes(buffer.putInt(source.id), source.name.getBytes(StandardCharsets.UTF_8));
             buffer.putLong(source.deliveredRowCount);
+            if (hasStripes) {
+                buffer.putLong(source.stripes.rowIdCount())
+                        .putLong(source.stripes.slotMask())
+                        .putInt(source.replicaNodeId);
+            }
         }
     }
 }

@@ -287,6 +287,14 @@ final class FragmentCodec {
         return part;
     }
 
+    static List<ByteBuffer> readParts(ByteBuffer buffer) {
+        List<ByteBuffer> parts = new ArrayList<>();
+        while (buffer.hasRemaining()) {
+            parts.add(readPart(buffer));
+        }
+        return parts;
+    }
+
     static byte[] encodeValue(Object value) {
         try {
             return MAPPER.writeValueAsBytes(value);

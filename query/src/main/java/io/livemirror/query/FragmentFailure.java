@@ -87,16 +87,24 @@ final class FragmentFailure extends RuntimeException {
     }
 
     void sendTo(Transport transport, int gatewayNodeId, long fragmentId) {
+        sendTo(transport, MessageType.FAILURE, gatewayNodeId, fragmentId);
+    }
+
+    void sendTo(Transport transport, MessageType type, int nodeId, long id) {
         byte[] text = (error.getSqlState().getCode() + " " + error.getMessage()).getBytes(StandardCharsets.UTF_8);
-        ByteBuffer message = MessageType.FAILURE.createMessage(fragmentId, 1 + Integer.BYTES + text.length);
+        ByteBuffer message = type.createMessage(id, 1 + Integer.BYTES + text.length);
         transport.send(
-                gatewayNodeId,
+                nodeId,
                 Channel.QUERY,
                 message.put(kind.getWireId()).putInt(sourceId).put(text).flip());
     }
 
     Kind getKind() {
         return kind;
+    }
+
+    int getSourceId() {
+        return sourceId;
     }
 
     boolean concernsSource(int candidateSourceId) {

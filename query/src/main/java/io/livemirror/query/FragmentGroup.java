@@ -18,6 +18,8 @@ final class FragmentGroup {
     /** Fragments are short if half of them end within this time. */
     private static final long MAX_SHORT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final long MIN_LONG_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final QueryTask task;
     private final ScheduledExecutorService timer;
     private final long startNanos = System.nanoTime();
@@ -27,6 +29,7 @@ final class FragmentGroup {
 
     private @Nullable Future<?> hedgeTimer;
     private boolean isHedgeDue;
+    private boolean isLong;
     private final boolean defersCompletions;
     private List<RemoteFragment> progressedFragments = new ArrayList<>();
     private int runningCount;
@@ -68,6 +71,13 @@ final class FragmentGroup {
         }
     }
 
+    /** The same for long fragments, which are late a second after that. */
+    synchronized void enableLongHedging(int partCount) {
+        isLong = true;
+        hedgeQuorum = Math.ceilDiv(partCount, 2);
+        checkHedgeQuorum();
+    }
+
     /** Records the end of a local or a remote part. */
     synchronized void recordEnd() {
         endedCount++;
@@ -92,8 +102,10 @@ final class FragmentGroup {
 
     private void scheduleHedge(long typicalNanos) {
         hedgeQuorum = 0;
-        if (runningCount > 0 && typicalNanos <= MAX_SHORT_NANOS) {
-            long dueNanos = startNanos + Math.max(MIN_HEDGE_DELAY_NANOS, 2 * typicalNanos);
+        if (runningCount > 0 && (isLong || typicalNanos <= MAX_SHORT_NANOS)) {
+            long dueNanos = startNanos
+                    + Math.max(MIN_HEDGE_DELAY_NANOS, 2 * typicalNanos)
+                    + (isLong ? MIN_LONG_HEDGE_DELAY_NANOS : 0);
             hedgeTimer = timer.schedule(this::signalHedge, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }

@@ -36,14 +36,14 @@ record FragmentRunner(
         if (fragment.isResumable()) {
             runtime.task().markStreaming();
         }
-        prepareTables();
+        prepareTables(fragment.plan(), pins);
         PlanExecutor.executeFragment(fragment, pins.sources(), peers, runtime, sinkFactory);
     }
 
     /** Runs a resumable fragment source by source, and omits the rows that were already delivered. */
     void runOrdered(OrderedConsumer consumer) {
         runtime.task().markStreaming();
-        prepareTables();
+        prepareTables(fragment.plan(), pins);
         List<PinnedSource> sources = pins.sources();
         List<DataType> types = PlanNodes.getOutputTypes(fragment.plan());
         for (int index = 0; index < sources.size(); index++) {
@@ -64,23 +64,27 @@ record FragmentRunner(
         return counters == null ? List.of() : counters.exportFragment(fragment.plan());
     }
 
-    static TableSet collectTables(PlanNode plan) {
-        List<Integer> tableIds = new ArrayList<>();
+    static List<TableScan> listScans(PlanNode plan) {
+        List<TableScan> scans = new ArrayList<>();
         PlanNodes.visitNodes(plan, node -> {
             if (node instanceof TableScan scan) {
-                tableIds.add(scan.table().id());
+                scans.add(scan);
             }
         });
-        return TableSet.ofIds(tableIds);
+        return scans;
     }
 
-    private void prepareTables() {
-        pins.retainTables(collectTables(fragment.plan()));
-        PlanNodes.visitNodes(fragment.plan(), node -> {
-            if (node instanceof TableScan scan) {
-                pins.sources().forEach(source -> checkTableReady(scan.table(), source));
-            }
-        });
+    static TableSet collectTables(PlanNode plan) {
+        return TableSet.ofIds(
+                listScans(plan).stream().map(scan -> scan.table().id()).toList());
+    }
+
+    /** Releases the tables that {@code plan} does not scan, and fails unless the others are ready. */
+    static void prepareTables(PlanNode plan, PinRegistry.PinnedSources pins) {
+        pins.retainTables(collectTables(plan));
+        for (TableScan scan : listScans(plan)) {
+            pins.sources().forEach(source -> checkTableReady(scan.table(), source));
+        }
     }
 
     private static void checkTableReady(TableSchema table, PinnedSource source) {

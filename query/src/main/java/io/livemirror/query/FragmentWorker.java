@@ -38,6 +38,8 @@ final class FragmentWorker {
 
     private final QueryNode node;
     private final DiskProbe diskProbe;
+    private final PinClient pinClient;
+    private volatile @Nullable WorkerCache workerCache;
     private long downloadProgressCount = -1;
     private int stalledDownloadTickCount;
 
@@ -50,9 +52,14 @@ final class FragmentWorker {
 
     private record FragmentKey(int gatewayNodeId, long fragmentId) {}
 
-    FragmentWorker(QueryNode node) {
+    FragmentWorker(QueryNode node, PinClient pinClient) {
+        this.pinClient = pinClient;
         this.node = node;
         diskProbe = new DiskProbe(node.options().spillSpace().getDirectory());
+    }
+
+    void setWorkerCache(WorkerCache cache) {
+        workerCache = cache;
     }
 
     void onStart(MessageType type, int gatewayNodeId, long fragmentId, ByteBuffer message) {
@@ -285,25 +292,36 @@ final class FragmentWorker {
                         task,
                         header.memoryLimitBytes(),
                         EvaluationContext.ofTimeZone(ZoneId.of(header.timeZone())),
-                        header.isAggregateCacheEnabled(),
+                        header.isAggregateCacheEnabled() && !assignment.isForScanWorker(),
                         assignment.standbySources(),
                         header.isAnalyzed());
                 try (NodeContext context = new NodeContext(runtime, header.plan())) {
                     Fragment fragment = FragmentCodec.decodeFragment(header, request, context);
-                    FragmentRunner runner = new FragmentRunner(fragment, assignment, pins, runtime);
-                    if (fragment.stage() != null) {
-                        runStage(fragment.stage(), runner, context);
-                    } else if (fragment.isResumable()) {
-                        runner.runOrdered(sender::sendBatch);
-                    } else {
-                        runner.runUnordered(null, this::createResultSink);
+                    try (PinRegistry.PinnedSources input =
+                            assignment.isForScanWorker() ? pinOnReplicas(fragment, context) : pins) {
+                        FragmentRunner runner = new FragmentRunner(fragment, assignment, input, runtime);
+                        if (fragment.stage() != null) {
+                            runStage(fragment.stage(), runner, context);
+                        } else if (fragment.isResumable()) {
+                            runner.runOrdered(sender::sendBatch);
+                        } else {
+                            runner.runUnordered(null, this::createResultSink);
+                        }
+                        sender.sendLastMessage(runner.exportCounters());
                     }
-                    sender.sendLastMessage(runner.exportCounters());
                 }
                 fragments.remove(key);
             } catch (RuntimeException | Error e) {
                 reportFailure(FragmentFailure.fromThrowable(e));
             }
+        }
+
+        private PinRegistry.PinnedSources pinOnReplicas(Fragment fragment, NodeContext context) {
+            WorkerCache cache = workerCache;
+            if (cache == null) {
+                throw FragmentFailure.createUnavailable(node.getId(), "is not a scan worker");
+            }
+            return RemotePins.pinSources(assignment, fragment, pinClient, cache, task, context);
         }
 
         private void runStage(Fragment.Stage stage, FragmentRunner runner, NodeContext context) {

@@ -67,7 +67,8 @@ final class GatewayQuery {
             SnapshotChooser chooser,
             GatewaySnapshots snapshots,
             QueryCosts costs,
-            GroupPermits groupPermits) {}
+            GroupPermits groupPermits,
+            ScanWorkers workers) {}
 
     GatewayQuery(Services services, AdmissionQueue queue, QueryRequest request, QueryOwner owner) {
         this.services = services;
@@ -116,6 +117,10 @@ final class GatewayQuery {
             try {
                 PlanStatistics statistics = executeQuery();
                 task.recordCpuTime();
+                services.costs.recordScannedRows(
+                        request.plan(),
+                        request.isAggregateCacheEnabled(),
+                        task.getUsage().scannedRowCount());
                 result.finishRows(statistics);
             } catch (RuntimeException | Error e) {
                 LivemirrorException error = QueryTask.convertFailure(e);
@@ -309,8 +314,10 @@ final class GatewayQuery {
                     services.remoteFragments,
                     snapshot,
                     replicas,
+                    new SplitAssigner(replicas, services.workers, services.remoteFragments, request.stripeRowCount()),
                     runtime,
-                    request.estimatedRowCounts(),
+                    request,
+                    services.costs.getScannedRowCount(request.plan(), request.isAggregateCacheEnabled()),
                     services.costs.isCheap(request.plan(), request.isAggregateCacheEnabled()));
         }
         List<DataType> types = PlanNodes.getOutputTypes(request.plan());

@@ -20,6 +20,7 @@ import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scan.KeyLookups;
+import io.livemirror.execution.scan.Stripes;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,12 +28,10 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +39,12 @@ import org.jspecify.annotations.Nullable;
  * Runs one {@link Gather} over the cluster, and delivers each row exactly once although nodes fail.
  *
  * <p>The rows of a {@linkplain Fragment#isResumable resumable} fragment are passed on as they arrive and counted per
- * source, and another replica skips that many. The rows of any other remote fragment are held until it completes, and
+ * {@link Split}, and another node skips that many. The rows of any other remote fragment are held until it completes, and
  * discarded if it fails. The local fragment pushes straight into the consumer, since it rarely fails without the gateway.
  *
  * <p>Beyond {@link QueryServiceOptions#maxHeldBytes}, rows are passed on and recorded as {@link DeliveredRows}.
  *
- * <p>A short fragment that is late is <em>hedged</em>: other replicas run it too, and the first complete result is used.
+ * <p>A late fragment that is short or on a scan worker is <em>hedged</em>: other nodes run it too, and the first complete result is used.
  *
  * <p>Fragments with an exchange form a <em>stage</em>. Their rows are held until all complete, and any failure restarts all.
  */
@@ -75,10 +74,10 @@ final class GatherExecution {
     private final List<Attempt> stageAttempts = new ArrayList<>();
     private final OperatorContext context;
     private final SinkPool sinks;
-    private final Map<Integer, Long> deliveredRowCounts = new HashMap<>();
-    private final Set<Integer> finishedSourceIds = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Long> finishedSlotMasks = new ConcurrentHashMap<>();
     private final Map<RemoteFragment, Attempt> attempts = new HashMap<>();
     private final FragmentGroup group;
+    private final ScanMode mode;
     private final boolean isSmall;
 
     private final Deque<LocalPart> localParts = new ArrayDeque<>();
@@ -92,17 +91,18 @@ final class GatherExecution {
             RemoteFragments remoteFragments,
             QuerySnapshot snapshot,
             ReplicaChooser replicas,
+            SplitAssigner assigner,
             QueryRuntime runtime,
-            IntToLongFunction estimatedRowCounts,
+            QueryRequest request,
+            long lastScannedRowCount,
             boolean isCheap) {}
 
-    private record LocalPart(
-            List<SourceDefinition> sources, FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
+    private record LocalPart(List<Split> splits, FragmentAssignment assignment, PinRegistry.PinnedSources pins) {}
 
     /** A fragment on another node. */
     private static final class Attempt {
         final RemoteFragment remote;
-        final List<SourceDefinition> sources;
+        final List<Split> splits;
         final RowBuffer heldRows;
         final MemoryReservation windowMemory;
         final Map<Integer, ByteBuffer> incompleteRows = new HashMap<>();
@@ -117,14 +117,10 @@ final class GatherExecution {
 
         final List<Attempt> hedges = new ArrayList<>();
 
-        Attempt(
-                RemoteFragment remote,
-                List<SourceDefinition> sources,
-                RowBuffer heldRows,
-                MemoryReservation windowMemory) {
+        Attempt(RemoteFragment remote, List<Split> splits, RowBuffer heldRows, MemoryReservation windowMemory) {
             this.windowMemory = windowMemory;
             this.remote = remote;
-            this.sources = sources;
+            this.splits = splits;
             this.heldRows = heldRows;
         }
     }
@@ -143,7 +139,9 @@ final class GatherExecution {
         sinks = new SinkPool(sinkFactory);
         requestMemory = runtime.task().getMemory().createReservation();
         isStage = PlanNodes.hasExchange(fragment.plan());
-        isSmall = !isStage
+        mode = ScanMode.chooseMode(query.request, fragment, query.lastScannedRowCount, isRepeated());
+        isSmall = mode == ScanMode.SHORT
+                && !isStage
                 && (query.isCheap || fragment.broadcasts().isEmpty())
                 && hasOnlySmallScans(fragment.plan(), query, false);
 
@@ -156,7 +154,8 @@ final class GatherExecution {
     /** An aggregate can be cheap because it is cached on its usual replicas, or match many rows of an index. */
     private static boolean hasOnlySmallScans(PlanNode plan, Query query, boolean isAggregated) {
         if (plan instanceof PlanNode.TableScan scan) {
-            long rowCount = query.estimatedRowCounts.applyAsLong(scan.table().id());
+            long rowCount =
+                    query.request.estimatedRowCounts().applyAsLong(scan.table().id());
             // An estimate of 0 can also mean that there are no statistics yet.
             return (rowCount > 0
                             && rowCount
@@ -191,16 +190,23 @@ final class GatherExecution {
                     "the plan is for one source, and the snapshot has %d; run the statement again"
                             .formatted(sources.size()));
         }
-        produceRows(sources);
+        produceRows(listSplits());
     }
 
-    private void produceRows(List<SourceDefinition> sources) {
+    private List<Split> listSplits() {
+        return listSources().stream().map(Split::new).toList();
+    }
+
+    private void produceRows(List<Split> splits) {
         try (requestMemory) {
-            if (sources.isEmpty()) {
-                startLocalPart(sources);
+            if (splits.isEmpty()) {
+                startLocalPart(splits);
             }
-            startSources(sources);
-            if (isHedgeable()) {
+            startSplits(splits);
+            if (!isStage && runtime.counters() == null && query.assigner.usesWorkers(mode)) {
+                remoteFragments.getHedgeBudget().recordFragments(1);
+                group.enableLongHedging(attempts.size());
+            } else if (isHedgeable()) {
                 remoteFragments.getHedgeBudget().recordFragments(attempts.size());
                 group.enableHedging(attempts.size() + localParts.size());
             }
@@ -235,42 +241,62 @@ final class GatherExecution {
         }
         FragmentFailure failure = localFailure.get();
         if (failure != null) {
-            restartSources(node.getId(), part.sources, failure);
+            restartSplits(node.getId(), part.splits, failure);
         }
     }
 
-    private void startSources(List<SourceDefinition> sources) {
+    private void startSplits(List<Split> splits) {
+        List<SourceDefinition> sources = Split.listSources(splits);
+        // Scan workers cache the buffered rows of the usual replica.
+        boolean prefersUsualReplica = mode == ScanMode.SHORT
+                ? isCached() || (isRepeated() && exchangesAggregates(fragment.plan()))
+                : query.assigner.usesWorkers(mode);
         Map<Integer, List<SourceDefinition>> sourcesByNode = isSmall
                 ? replicas.assignSmallFragment(sources, node.nodeCover().findNodeIds(sources))
-                : replicas.assignScan(sources, isCached() || (isRepeated() && exchangesAggregates(fragment.plan())));
+                : replicas.assignScan(sources, prefersUsualReplica);
+        Map<Integer, List<Split>> splitsByNode = query.assigner.assignSplits(splits, sourcesByNode, mode);
+        splitsByNode.values().forEach(this::countFragment);
         if (isStage) {
-            startStage(sourcesByNode);
+            startStage(splitsByNode);
             return;
         }
-        Map<Integer, List<SourceDefinition>> warmingSources = replicas.findWarmingSources(sourcesByNode);
-        List<SourceDefinition> localSources = sourcesByNode.remove(node.getId());
-        List<SourceDefinition> refusedSources = List.of();
-        if (localSources != null && !startLocalPart(localSources)) {
-            refusedSources = localSources;
+        List<Split> localSplits = splitsByNode.getOrDefault(node.getId(), List.of());
+        boolean isRefused = false;
+        if (!localSplits.isEmpty() && !localSplits.getFirst().isOnScanWorker()) {
+            splitsByNode.remove(node.getId());
+            isRefused = !startLocalPart(localSplits);
         }
-        sourcesByNode.forEach(this::startRemotePart);
-        if (fragment.broadcasts().isEmpty() && fragment.filters().isEmpty()) {
-            warmingSources.forEach((nodeId, copied) ->
-                    remoteFragments.startWarmUpFragment(nodeId, createAssignment(nodeId, copied), getRequest()));
+        splitsByNode.forEach(this::startRemotePart);
+        if (fragment.broadcasts().isEmpty() && fragment.filters().isEmpty() && !query.assigner.usesWorkers(mode)) {
+            replicas.findWarmingSources(sourcesByNode)
+                    .forEach((nodeId, copied) -> remoteFragments.startWarmUpFragment(
+                            nodeId,
+                            createAssignment(
+                                    nodeId, copied.stream().map(Split::new).toList()),
+                            getRequest()));
         }
-        if (!refusedSources.isEmpty()) {
-            startSources(refusedSources);
+        if (isRefused) {
+            startSplits(localSplits);
         }
     }
 
-    private void startStage(Map<Integer, List<SourceDefinition>> sourcesByNode) {
-        List<Integer> nodeIds = List.copyOf(sourcesByNode.keySet());
+    private void countFragment(List<Split> splits) {
+        if (splits.getFirst().isOnScanWorker()) {
+            context.addCounter("Fragments on scan workers", 1);
+        }
+        if (splits.stream().anyMatch(split -> !split.stripes.hasAllRows())) {
+            context.addCounter("Striped fragments", 1);
+        }
+    }
+
+    private void startStage(Map<Integer, List<Split>> splitsByNode) {
+        List<Integer> nodeIds = List.copyOf(splitsByNode.keySet());
         fragment = fragment.withStage(
                 nodeIds.size() > 1
                         ? new Fragment.Stage(ThreadLocalRandom.current().nextLong(), nodeIds)
                         : null);
         encodedRequest = null;
-        sourcesByNode.forEach((nodeId, sources) -> stageAttempts.add(startRemotePart(nodeId, sources)));
+        splitsByNode.forEach((nodeId, splits) -> stageAttempts.add(startRemotePart(nodeId, splits)));
     }
 
     private void advanceStage(Attempt attempt, boolean isComplete) {
@@ -304,7 +330,8 @@ final class GatherExecution {
     }
 
     private boolean isHedgeable() {
-        return !isStage
+        return mode == ScanMode.SHORT
+                && !isStage
                 && runtime.counters() == null
                 && (isSmall
                         || runtime.task().hasFreshnessLimit()
@@ -325,30 +352,30 @@ final class GatherExecution {
                         || exchangesAggregates(input));
     }
 
-    private boolean startLocalPart(List<SourceDefinition> sources) {
-        FragmentAssignment assignment = createAssignment(node.getId(), sources);
+    private boolean startLocalPart(List<Split> splits) {
+        FragmentAssignment assignment = createAssignment(node.getId(), splits);
         try {
-            localParts.add(new LocalPart(sources, assignment, node.pins().pinSources(assignment, runtime.task())));
+            localParts.add(new LocalPart(splits, assignment, node.pins().pinSources(assignment, runtime.task())));
             return true;
         } catch (FragmentFailure failure) {
-            replicas.recordFailure(node.getId(), sources, failure);
+            replicas.recordFailure(node.getId(), Split.listSources(splits), failure);
             return false;
         }
     }
 
-    private Attempt startRemotePart(int nodeId, List<SourceDefinition> sources) {
+    private Attempt startRemotePart(int nodeId, List<Split> splits) {
 
         int timeoutTicks = TIMEOUT_TICKS << Math.min(replicas.getFailureCount(nodeId), MAX_TIMEOUT_DOUBLINGS);
         RemoteFragment remote = remoteFragments.startFragment(
                 nodeId,
-                createAssignment(nodeId, sources),
+                createAssignment(nodeId, splits),
                 getRequest(),
                 group,
                 isStage ? Math.max(timeoutTicks, MIN_STAGE_TIMEOUT_TICKS) : timeoutTicks);
 
         Attempt attempt = new Attempt(
                 remote,
-                sources,
+                splits,
                 new RowBuffer(PlanNodes.getOutputTypes(fragment.plan()), context),
                 context.createReservation());
         attempts.put(remote, attempt);
@@ -358,12 +385,12 @@ final class GatherExecution {
     private void startHedges() {
         List<Attempt> lateAttempts = List.copyOf(attempts.values());
         for (Attempt late : lateAttempts) {
-            Map<Integer, List<SourceDefinition>> sourcesByNode =
-                    replicas.findAlternatives(late.sources, late.remote.getNodeId());
+            Map<Integer, List<Split>> splitsByNode =
+                    query.assigner.findAlternatives(late.splits, late.remote.getNodeId(), mode);
             if (!late.hasDeliveredRows
-                    && !sourcesByNode.isEmpty()
+                    && !splitsByNode.isEmpty()
                     && remoteFragments.getHedgeBudget().tryStartHedge()) {
-                sourcesByNode.forEach((nodeId, sources) -> late.hedges.add(startRemotePart(nodeId, sources)));
+                splitsByNode.forEach((nodeId, splits) -> late.hedges.add(startRemotePart(nodeId, splits)));
                 late.hedges.forEach(hedge -> hedge.hedged = late);
             }
         }
@@ -412,25 +439,20 @@ final class GatherExecution {
         return encodedRequest;
     }
 
-    private FragmentAssignment createAssignment(int nodeId, List<SourceDefinition> sources) {
-        List<SourceDefinition> standbySources = isSmall || !isCached()
+    private FragmentAssignment createAssignment(int nodeId, List<Split> splits) {
+        List<SourceDefinition> sources = Split.listSources(splits);
+        List<Split> standbySplits = isSmall || mode != ScanMode.SHORT || !isCached()
                 ? List.of()
                 : listSources().stream()
                         .filter(source ->
                                 source.placement().servingNodeIds().contains(nodeId) && !sources.contains(source))
+                        .map(Split::new)
                         .toList();
         return new FragmentAssignment(
                 snapshot.getId(),
                 snapshot.getTimestampMicros(),
-                describeSources(sources),
-                describeSources(standbySources));
-    }
-
-    private List<FragmentAssignment.Source> describeSources(List<SourceDefinition> sources) {
-        return sources.stream()
-                .map(source -> new FragmentAssignment.Source(
-                        source.id(), source.name(), deliveredRowCounts.getOrDefault(source.id(), 0L)))
-                .toList();
+                splits.stream().map(Split::describeSource).toList(),
+                standbySplits.stream().map(Split::describeSource).toList());
     }
 
     /** Returns the failure if another replica can take over, which it cannot after the first row. */
@@ -443,11 +465,11 @@ final class GatherExecution {
                 }
                 return batch;
             }));
-            finishSources(part.sources);
+            finishSplits(part.splits);
             return null;
         } catch (LivemirrorException e) {
             FragmentFailure failure = FragmentFailure.fromThrowable(e);
-            if (hasOutput.get() || part.sources.isEmpty() || failure.getKind() == FragmentFailure.Kind.QUERY_ERROR) {
+            if (hasOutput.get() || part.splits.isEmpty() || failure.getKind() == FragmentFailure.Kind.QUERY_ERROR) {
                 throw e;
             }
             return failure;
@@ -455,12 +477,31 @@ final class GatherExecution {
     }
 
     /** Only a resumable fragment never reads a source again once its rows have arrived. */
-    private void finishSources(List<SourceDefinition> sources) {
+    private void finishSplits(List<Split> splits) {
         if (fragment.isResumable()) {
-            for (SourceDefinition source : sources) {
-                finishedSourceIds.add(source.id());
-                snapshot.finishSource(source.id());
+            splits.forEach(this::finishSplit);
+        }
+    }
+
+    private void finishSplit(Split split) {
+        if (!split.isFinished) {
+            split.isFinished = true;
+            long slotMask = finishedSlotMasks.merge(
+                    split.source.id(), split.stripes.slotMask(), (first, second) -> first | second);
+            if (slotMask == Stripes.ALL.slotMask()) {
+                snapshot.finishSource(split.source.id());
             }
+        }
+    }
+
+    /** A resumable fragment reads its splits in order, so those before the one of {@code sourceId} are finished. */
+    private void recordDeliveredRows(Attempt attempt, int sourceId, int rowCount) {
+        for (Split split : attempt.splits) {
+            if (split.source.id() == sourceId) {
+                split.deliveredRowCount += rowCount;
+                return;
+            }
+            finishSplit(split);
         }
     }
 
@@ -522,7 +563,7 @@ final class GatherExecution {
             advanceStage(attempt, progress.isComplete());
         } else if (attempt.canRestart && progress.isComplete()) {
             deliverHeldRows(attempt);
-            finishSources(attempt.sources);
+            finishSplits(attempt.splits);
         } else if (attempt.canRestart) {
             limitHeldRows(attempt, List.of(attempt));
         }
@@ -544,12 +585,7 @@ final class GatherExecution {
         }
         Batch batch = BatchCodec.decodeBatch(content);
         if (tag != MessageType.UNORDERED_BATCH_TAG && attempt.hedged == null) {
-            if (!deliveredRowCounts.containsKey(tag)) {
-                finishSources(attempt.sources.stream()
-                        .takeWhile(source -> source.id() != tag)
-                        .toList());
-            }
-            deliveredRowCounts.merge(tag, (long) batch.rowCount(), Long::sum);
+            recordDeliveredRows(attempt, tag, batch.rowCount());
             streamedBatches.add(batch);
         } else if (attempt.canRestart) {
             attempt.heldRows.addBatch(batch, content.remaining());
@@ -577,7 +613,7 @@ final class GatherExecution {
     private void restartAttempt(Attempt attempt, FragmentFailure failure) {
         attempt.heldRows.close();
         if (attempt.canRestart) {
-            restartSources(attempt.remote.getNodeId(), attempt.sources, failure);
+            restartSplits(attempt.remote.getNodeId(), attempt.splits, failure);
             return;
         }
         try (DeliveredRows deliveredRows = attempt.deliveredRows;
@@ -585,9 +621,9 @@ final class GatherExecution {
             if (deliveredRows == null || !deliveredRows.hasAllRows()) {
                 throw failure.getError();
             }
-            recordFailure(attempt.remote.getNodeId(), attempt.sources, failure);
+            recordFailure(attempt.remote.getNodeId(), attempt.splits, failure);
             new GatherExecution(query, gather, fragment, context, rows::createSink)
-                    .produceRows(isStage ? listSources() : attempt.sources);
+                    .produceRows(isStage ? listSplits() : attempt.splits);
             MorselSource remainingRows = deliveredRows.findRemainingRows(rows);
             if (remainingRows == null) {
                 throw new LivemirrorException(
@@ -599,24 +635,19 @@ final class GatherExecution {
         }
     }
 
-    private void restartSources(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
-        recordFailure(failedNodeId, sources, failure);
-        startSources(
+    private void restartSplits(int failedNodeId, List<Split> splits, FragmentFailure failure) {
+        recordFailure(failedNodeId, splits, failure);
+        startSplits(
                 isStage
-                        ? listSources()
-                        : sources.stream()
-                                .filter(source -> !finishedSourceIds.contains(source.id()))
-                                .toList());
+                        ? listSplits()
+                        : splits.stream().filter(split -> !split.isFinished).toList());
     }
 
-    private void recordFailure(int failedNodeId, List<SourceDefinition> sources, FragmentFailure failure) {
+    private void recordFailure(int failedNodeId, List<Split> splits, FragmentFailure failure) {
         stageAttempts.forEach(this::discardAttempt);
         stageAttempts.clear();
         runtime.task().throwIfCancelled();
-        replicas.recordFailure(failedNodeId, sources, failure);
-        if (failure.getKind() == FragmentFailure.Kind.UNAVAILABLE) {
-            remoteFragments.recordSilence(failedNodeId);
-        }
+        query.assigner.recordFailure(failedNodeId, splits, failure);
         context.addCounter("Fragments restarted", 1);
     }
 

@@ -41,6 +41,19 @@ enum MessageType implements WireConstant {
     EXCHANGE_DATA(21),
     /** Those fields, and the index of a stream to which the sender adds no more batches. */
     EXCHANGE_END(22),
+    /** From a {@link PinClient}, like the next four with a request's id and then a session's: a {@link FragmentAssignment} and the scans. */
+    PIN_OPEN(30),
+    /** Asks for the next page of {@link RemotePart}s. */
+    PIN_LIST(31),
+    /** The items of {@link ExportedPins#readItems}. */
+    PIN_READ(32),
+    /** The ids of the sources that the fragment has finished. It is answered at once, also without a session. */
+    PIN_RENEW(33),
+    PIN_CLOSE(34),
+    /** From a {@link PinServer}: the reply to the request with this id. */
+    PIN_REPLY(35),
+    /** In its place, a {@link FragmentFailure}. */
+    PIN_FAILURE(36),
     /** To the {@link PermitCoordinator}: all permits of a gateway. Needs feature level 3. */
     PERMITS(40),
     /** To a gateway: the ids of its granted permits. */

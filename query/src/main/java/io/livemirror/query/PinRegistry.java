@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Pins this node's replicas for the fragments that run on it. Thread-safe. */
 final class PinRegistry {
@@ -55,11 +56,11 @@ final class PinRegistry {
 
     private static final class Reader {
         final long timestampMicros;
-        final QueryTask task;
+        final Consumer<LivemirrorException> revocationHandler;
 
-        Reader(long timestampMicros, QueryTask task) {
+        Reader(long timestampMicros, Consumer<LivemirrorException> revocationHandler) {
             this.timestampMicros = timestampMicros;
-            this.task = task;
+            this.revocationHandler = revocationHandler;
         }
     }
 
@@ -78,18 +79,25 @@ final class PinRegistry {
 
     /** Pins all the assigned sources for {@code task}, or throws a {@link FragmentFailure} and pins none. */
     PinnedSources pinSources(FragmentAssignment assignment, QueryTask task) {
-        Reader reader = new Reader(assignment.timestampMicros(), task);
+        return pinSources(assignment, task::cancel);
+    }
+
+    /** It omits the sources that other nodes pin for a scan worker. */
+    PinnedSources pinSources(FragmentAssignment assignment, Consumer<LivemirrorException> revocationHandler) {
+        Reader reader = new Reader(assignment.timestampMicros(), revocationHandler);
         PinnedSources pinned =
                 new PinnedSources(new ArrayList<>(), new ConcurrentHashMap<>(), () -> readers.remove(reader));
         FragmentFailure failure = null;
         // A named snapshot tries every source, so that their checkpoints are opened together.
-        for (FragmentAssignment.Source source : assignment.sources()) {
+        for (FragmentAssignment.Source source :
+                assignment.isForScanWorker() ? List.<FragmentAssignment.Source>of() : assignment.sources()) {
             try {
                 switch (assignment.snapshotId() < 0
                         ? namedSnapshots.pinSource(-assignment.snapshotId(), source.id())
                         : leases.pinSource(source.id(), assignment.timestampMicros())) {
                     case PinResult.Pinned result -> {
-                        pinned.sources.add(new PinnedSource(source.id(), source.name(), result.pin()));
+                        pinned.sources.add(
+                                new PinnedSource(source.id(), source.name(), result.pin(), source.stripes()));
                         pinned.openPinsBySourceId.put(source.id(), result);
                     }
                     case PinResult.Refusal refusal ->
@@ -118,7 +126,7 @@ final class PinRegistry {
         leases.revokeOldestPin(minAge)
                 .ifPresent(timestampMicros -> readers.stream()
                         .filter(reader -> reader.timestampMicros == timestampMicros)
-                        .forEach(reader -> reader.task.cancel(createRevocation(timestampMicros))));
+                        .forEach(reader -> reader.revocationHandler.accept(createRevocation(timestampMicros))));
     }
 
     private FragmentFailure createFailure(

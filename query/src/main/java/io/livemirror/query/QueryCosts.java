@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The CPU time that recent plans took on their busiest node, by which their next runs are admitted. Thread-safe. */
 final class QueryCosts {
+    static final long UNKNOWN_ROW_COUNT = -1;
+
     private static final int SLOT_COUNT = 4096;
     private static final int OWN_THREAD_RUN_COUNT = 64;
     private static final long ESTIMATED_NANOS_PER_ROW = 2;
@@ -21,6 +23,10 @@ final class QueryCosts {
 
     /** Indexed by the plan's identity hash, so that no plan stays reachable. A collision only misjudges one run. */
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
+
+    private final AtomicReferenceArray<@Nullable ScanSize> scanSizes = new AtomicReferenceArray<>(SLOT_COUNT);
+
+    private record ScanSize(int planHash, long rowCount) {}
 
     /**
      * @param isRepeatable whether a run has no effect on its session; null until that is needed
@@ -116,6 +122,18 @@ final class QueryCosts {
                                 Math.min(costNanos, previous.lowestNanos),
                                 previous.isRepeatable,
                                 Math.max(0, previous.ownThreadRunCount - 1)));
+    }
+
+    void recordScannedRows(PlanNode plan, boolean usesCache, long rowCount) {
+        int planHash = hashPlan(plan, usesCache);
+        scanSizes.set(planHash & (SLOT_COUNT - 1), new ScanSize(planHash, rowCount));
+    }
+
+    /** Returns the rows that the last complete run scanned on all nodes, or {@link #UNKNOWN_ROW_COUNT}. */
+    long getScannedRowCount(PlanNode plan, boolean usesCache) {
+        int planHash = hashPlan(plan, usesCache);
+        ScanSize size = scanSizes.get(planHash & (SLOT_COUNT - 1));
+        return size != null && size.planHash == planHash ? size.rowCount : UNKNOWN_ROW_COUNT;
     }
 
     /** Sessions with and without the aggregate cache share a plan, but not its cost. */

@@ -57,6 +57,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private final GatewayQuery.Services services;
     private final FragmentWorker worker;
     private final PermitCoordinator permitCoordinator;
+    private final PinClient pinClient;
+    private final PinServer pinServer;
     private final IndexMaintainer indexMaintainer;
     // Separate queues keep a burst of scans from delaying dashboards.
     private final AdmissionQueue freshAdmission;
@@ -90,15 +92,19 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new RejoiningNodes(Clock.SYSTEM),
                 new NodeCover(transport.getLocalNodeId()),
                 new CacheRefresher(stores, timer));
+        RemoteFragments remoteFragments = new RemoteFragments(node, timer);
         services = new GatewayQuery.Services(
                 node,
-                new RemoteFragments(node, timer),
+                remoteFragments,
                 new SnapshotChooser(node, Clock.SYSTEM),
                 new GatewaySnapshots(node),
                 new QueryCosts(),
-                new GroupPermits(node.transport(), catalogs::getCatalog));
+                new GroupPermits(node.transport(), catalogs::getCatalog),
+                new ScanWorkers(catalogs, remoteFragments));
         permitCoordinator = new PermitCoordinator(node.transport());
-        worker = new FragmentWorker(node);
+        pinClient = new PinClient(node.transport());
+        pinServer = new PinServer(node);
+        worker = new FragmentWorker(node, pinClient);
         indexMaintainer = new IndexMaintainer(catalogs, stores);
         freshAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
         cachedAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount());
@@ -145,6 +151,15 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     public void setNamedSnapshots(NamedSnapshotPins pins) {
         node.pins().setNamedSnapshots(pins);
+    }
+
+    /** Lets this node run fragments as a scan worker. */
+    public void setWorkerCache(WorkerCache cache) {
+        worker.setWorkerCache(cache);
+    }
+
+    int getExportedPinCount() {
+        return pinServer.getSessionCount();
     }
 
     QueryNode getNode() {
@@ -235,6 +250,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         queries.forEach(query -> query.getResult()
                 .cancel(new LivemirrorException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down")));
         worker.cancelAllFragments();
+        pinServer.close();
 
         node.scheduler().close();
     }
@@ -243,7 +259,10 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         try {
             services.snapshots().onTick();
             services.remoteFragments().onTick();
+            services.workers().onTick();
             worker.onTick();
+            pinClient.onTick();
+            pinServer.onTick();
             failQueriesOnStalledDisk();
             queries.forEach(GatewayQuery::onTick);
             services.groupPermits().onTick();
@@ -295,6 +314,9 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                     worker.onExchangeMessage(type, senderNodeId, id, message);
                 case PERMITS -> permitCoordinator.onPermits(senderNodeId, message);
                 case GRANTS -> services.groupPermits().onGrants(senderNodeId, message);
+                case PIN_OPEN, PIN_LIST, PIN_READ, PIN_RENEW, PIN_CLOSE ->
+                    pinServer.onMessage(type, senderNodeId, id, message);
+                case PIN_REPLY, PIN_FAILURE -> pinClient.onMessage(type, senderNodeId, id, message);
                 case RESULT, FAILURE, CHUNK_REQUEST ->
                     services.remoteFragments().onMessage(type, senderNodeId, id, message);
             }
@@ -302,7 +324,10 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
         @Override
         public void onDisconnected(int nodeId) {
+            services.workers().onDisconnected(nodeId);
             services.remoteFragments().onDisconnected(nodeId);
+            pinClient.onDisconnected(nodeId);
+            pinServer.onDisconnected(nodeId);
         }
     }
 }

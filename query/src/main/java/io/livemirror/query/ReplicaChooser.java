@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -101,6 +102,27 @@ final class ReplicaChooser {
             sourcesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(source);
         }
         return sourcesByNode;
+    }
+
+    /**
+     * Returns the warm replicas of {@code source} that are not among {@code busyNodeIds}. The snapshot follows the fastest replica, so until
+     * shortly after {@code startNanos} it waits for one that is about to apply it.
+     */
+    List<Integer> findIdleReplicas(SourceDefinition source, Set<Integer> busyNodeIds, long startNanos) {
+        IntPredicate isIdle = nodeId -> !busyNodeIds.contains(nodeId) && getWarmUpNanos(source, nodeId) == 0;
+        WatermarkView view = watermarks.getView();
+        while (System.nanoTime() - startNanos < USUAL_REPLICA_TIMEOUT_NANOS
+                && listReplicas(source, view).stream()
+                        .anyMatch(replica -> isIdle.test(replica.nodeId()) && isAboutToApply(replica))) {
+            view = SnapshotChooser.waitForAdvance(
+                    watermarks, view, USUAL_REPLICA_TIMEOUT_NANOS - (System.nanoTime() - startNanos), task);
+        }
+        return listAlternatives(source, NO_NODE, view).filter(isIdle).boxed().toList();
+    }
+
+    private boolean isAboutToApply(SourceWatermark.Replica replica) {
+        return replica.watermarkMicros() < timestampMicros
+                && timestampMicros - MAX_AWAITED_LAG_MICROS <= replica.watermarkMicros();
     }
 
     /** Any node can read a named snapshot from the object store, but the serving replicas have cached some of its files. */
@@ -267,9 +289,7 @@ final class ReplicaChooser {
     /** Returns whether a replica that is preferred to {@code nodeId} is about to apply the snapshot. */
     private boolean isUsualReplicaLagSmall(SourceDefinition source, int nodeId, WatermarkView view) {
         for (SourceWatermark.Replica replica : listReplicas(source, view)) {
-            if (replica.watermarkMicros() < timestampMicros
-                    && replica.watermarkMicros() >= timestampMicros - MAX_AWAITED_LAG_MICROS
-                    && isPreferred(source, replica.nodeId(), nodeId, Set.of())) {
+            if (isAboutToApply(replica) && isPreferred(source, replica.nodeId(), nodeId, Set.of())) {
                 return true;
             }
         }

@@ -3,6 +3,7 @@ package io.livemirror.query;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.GatewayCatalogs;
+import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.catalog.Placement;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -44,6 +45,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -80,8 +82,9 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
 
     private final Map<Integer, SortedMap<Integer, SourceStore>> storesByNode = new TreeMap<>();
     private final Map<Integer, QueryServiceOptions> serviceOptions = new TreeMap<>();
-    private final Map<Integer, ClusterPins> pinsByNode = new TreeMap<>();
+    private final Map<Integer, ClusterPins> pinsByNode = new ConcurrentSkipListMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private final List<WorkerCache> workerCaches = new ArrayList<>();
     private final List<StorageEngine> engines = new ArrayList<>();
     private volatile Catalog catalog = Catalog.createInitial("test");
     volatile long savedCatalogVersion;
@@ -147,6 +150,28 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     void restartService(int nodeId) {
         services.get(nodeId).close();
         startService(nodeId);
+    }
+
+    /** The replicas upload nothing, so the worker gets all rows from them. */
+    void addScanWorker(int nodeId) {
+
+        storesByNode.put(nodeId, new TreeMap<>());
+        pinsByNode.put(
+                nodeId,
+                new ClusterPins(
+                        network.connectNode(nodeId),
+                        new SteadyClock(Clock.SYSTEM),
+                        Set.of(nodeId),
+                        new FixedStores(new TreeMap<>()),
+                        engines.getFirst(),
+                        timer));
+        serviceOptions.put(nodeId, serviceOptions.get(1));
+        workerCaches.add(
+                WorkerCache.start(new MemoryObjectStore(), engines.getFirst().getBufferPool()));
+        startService(nodeId);
+        services.get(nodeId).setWorkerCache(workerCaches.getLast());
+        updateCatalog(
+                editor -> editor.putNode(new NodeDefinition(nodeId, "localhost", 0, 0, 0, 0, "", false, false, true)));
     }
 
     void setMaxHeldBytes(int nodeId, long maxHeldBytes) {
@@ -329,6 +354,7 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
         timer.close();
         pinsByNode.values().forEach(pins -> IDS.forEach(pins::removeReplica));
         storesByNode.values().forEach(stores -> stores.values().forEach(SourceStore::close));
+        workerCaches.forEach(WorkerCache::close);
         engines.forEach(StorageEngine::close);
     }
 

@@ -495,7 +495,7 @@ final class QueryRunner {
                 state.settings.getValue(Settings.QUERY_MEMORY_LIMIT),
                 state.activity.getProcessId(),
                 isAnalyzed,
-                0,
+                state.settings.getValue(Settings.SCAN_STRIPE_ROWS),
                 state.memory
                         .getResources()
                         .createOwner(plan.query.reads().stream()

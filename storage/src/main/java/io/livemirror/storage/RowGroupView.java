@@ -20,6 +20,11 @@ public interface RowGroupView {
      */
     RowGroupReader openReader();
 
+    /** Only the row groups of a replica have one. */
+    default RowGroupLocation getLocation() {
+        throw new IllegalStateException(getClass().getSimpleName() + " is not a row group of a replica");
+    }
+
     /** Returns a row from {@code fromRow} on, before which none is visible. A view that has few of the rows thus lets a scan skip blocks. */
     default int findNextRow(int fromRow) {
         return fromRow;

@@ -1,11 +1,14 @@
 package io.livemirror.distribution.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.livemirror.client.IngestClient;
 import io.livemirror.client.SourceWriter;
 import io.livemirror.distribution.differential.QueryComparer.Verdict;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.distribution.fixture.TestPostgres;
+import io.livemirror.distribution.fixture.Waits;
 import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.workload.model.Timestamps;
 import java.io.IOException;
@@ -129,6 +132,11 @@ final class DifferentialDatabases implements AutoCloseable {
     /** Returns the cluster's EXPLAIN ANALYZE of {@code query}. */
     String explainQuery(String query) throws SQLException {
         return String.join("\n", Sql.queryRows(livemirror, "EXPLAIN ANALYZE " + query));
+    }
+
+    /** Waits until the EXPLAIN ANALYZE of {@code query} has {@code counterText}. */
+    void waitForCounter(String query, String counterText) {
+        Waits.waitUntil(() -> assertThat(explainQuery(query)).contains(counterText));
     }
 
     /** Fails if any difference was recorded, and returns the count of each verdict, since the previous call. */

@@ -75,6 +75,10 @@ class LargeAggregationTest {
             Sql.execute(databases.livemirror, "SET exchange_min_rows = 40000; SET aggregate_cache = on");
             compareQueries(databases);
             compareQueries(databases);
+            databases.cluster.setScanWorkerCount(2);
+            Sql.execute(databases.livemirror, "SET scan_stripe_rows = 1000; SET aggregate_cache = off");
+            databases.waitForCounter("SELECT max(score) FROM visit", "Fragments on scan workers: 2");
+            compareQueries(databases);
         }
     }
 

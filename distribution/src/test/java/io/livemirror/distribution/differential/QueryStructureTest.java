@@ -25,22 +25,34 @@ class QueryStructureTest {
     private static final long SEED = Long.getLong("queries.seed", 1);
     private static final int QUERY_COUNT = Integer.getInteger("queries.count", 600);
     private static final int EVALUATION_QUERY_COUNT = Integer.getInteger("queries.evaluationCount", 400);
+    private static final String STRIPED_QUERY = "SELECT id FROM large WHERE x > 0";
     private static final Map<String, Integer> ROW_COUNTS = Map.of("a", 14, "b", 9, "c", 5, "large", 60, "empty", 0);
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "3, 3"})
+    @CsvSource({"1, 1", "2, 1", "3, 3"})
     void matchesPostgres(int nodeCount, int sourceCount) throws Exception {
         try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
             loadTables(databases, sourceCount);
+            if (nodeCount > sourceCount) {
+                // The two replicas of the only source then each scan every other row.
+                Sql.execute(databases.livemirror, "SET scan_stripe_rows = 1; SET exchange_min_rows = 0");
+                databases.waitForCounter(STRIPED_QUERY, "Striped fragments: 2");
+            }
             compareQueries(databases, SEED * 31 + sourceCount, QUERY_COUNT);
             assertHiddenRowsCauseNoError(databases);
-            if (nodeCount > 1) {
+            if (sourceCount > 1) {
                 // At 0 every exchange runs. At 4 a grouping starts without its exchange, and most then exceed the
                 // limit.
                 for (int rowCount : List.of(0, 4)) {
                     Sql.execute(databases.livemirror, "SET exchange_min_rows = " + rowCount);
                     compareQueries(databases, SEED * 37 + rowCount, QUERY_COUNT);
                 }
+            }
+            if (nodeCount > 1) {
+                databases.cluster.setScanWorkerCount(2);
+                Sql.execute(databases.livemirror, "SET scan_stripe_rows = 1; SET aggregate_cache = off");
+                databases.waitForCounter(STRIPED_QUERY, "Fragments on scan workers: 2");
+                compareQueries(databases, SEED * 41 + sourceCount, QUERY_COUNT);
             }
             Map<Verdict, Long> counts = databases.checkComparisons();
             System.out.printf("sourceCount=%d: %s%n", sourceCount, counts);

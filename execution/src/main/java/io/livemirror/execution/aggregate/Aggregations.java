@@ -1,6 +1,7 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
 import io.livemirror.execution.operator.ColumnFilter;
@@ -57,6 +58,10 @@ public final class Aggregations {
                 .get();
     }
 
+    public static boolean isCacheable(Aggregate node, EvaluationContext context) {
+        return ScanAggregate.tryCreate(node, context) != null;
+    }
+
     /** Records a run of {@code node}, and returns whether {@link #tryRunOverScan} would now use the cache for it. */
     public static boolean recordRun(Aggregate node, OperatorContext context) {
         ScanAggregate query = context.isAggregateCacheEnabled()
@@ -71,7 +76,9 @@ public final class Aggregations {
      */
     public static @Nullable MorselSource tryRunOverScan(
             Aggregate node, List<PinnedSource> sources, OperatorContext context) {
-        if (!context.isAggregateCacheEnabled()) {
+        // A cached partial covers a whole source.
+        if (!context.isAggregateCacheEnabled()
+                || !sources.stream().allMatch(source -> source.stripes().hasAllRows())) {
             return null;
         }
         ScanAggregate query = ScanAggregate.tryCreate(node, context.getEvaluationContext());

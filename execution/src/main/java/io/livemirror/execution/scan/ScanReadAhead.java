@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class ScanReadAhead {
     private final Pruner pruner;
     /** The shares of the window that the row groups before {@link #nextIndex} take until their scan starts. */
     private final Queue<Double> windowShares = new ArrayDeque<>();
+
+    /** No thread waits for it, because its holder gives up its slot while it opens a file. */
+    private final ReentrantLock lock = new ReentrantLock();
 
     private volatile @Nullable List<Integer> denseColumnIds;
     private double usedShare;
@@ -60,12 +64,16 @@ final class ScanReadAhead {
     /** Fills the window after the row group that the calling thread is about to scan. */
     void startMorsel(int rowGroupIndex, RowGroupScanner scanner) {
         List<Integer> loadedIds = denseColumnIds;
-        if (loadedIds != null && !loadedIds.isEmpty()) {
-            fillWindow(rowGroupIndex + 1, loadedIds, scanner);
+        if (loadedIds != null && !loadedIds.isEmpty() && lock.tryLock()) {
+            try {
+                fillWindow(rowGroupIndex + 1, loadedIds, scanner);
+            } finally {
+                lock.unlock();
+            }
         }
     }
 
-    private synchronized void fillWindow(int firstIndex, List<Integer> loadedIds, RowGroupScanner scanner) {
+    private void fillWindow(int firstIndex, List<Integer> loadedIds, RowGroupScanner scanner) {
         while (!windowShares.isEmpty() && nextIndex - windowShares.size() < firstIndex) {
             usedShare -= windowShares.remove();
         }

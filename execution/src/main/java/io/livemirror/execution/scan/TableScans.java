@@ -114,7 +114,7 @@ public final class TableScans implements MorselSource {
         return views != null;
     }
 
-    private static @Nullable List<RowGroupView> findRows(
+    static @Nullable List<RowGroupView> findRows(
             TableScan scan, PinnedSource source, @Nullable Batch keys, Map<Integer, ColumnCondition> conditions) {
         return keys != null
                 ? source.pin().findRowGroups(scan.table().id(), keys)
@@ -134,6 +134,7 @@ public final class TableScans implements MorselSource {
             } else {
                 context.addCounter("Index lookups", 1);
             }
+            views = source.stripes().selectRowGroups(views);
             RowSampler sampler = sample == null ? null : RowSampler.create(sample, source);
             for (RowGroupView view : startsAtNewest ? views.reversed() : views) {
                 rowGroups.add(new Morsel(

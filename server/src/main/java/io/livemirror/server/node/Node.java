@@ -49,6 +49,7 @@ import io.livemirror.protocol.transport.Transport;
 import io.livemirror.query.AggregateAttachments;
 import io.livemirror.query.QueryService;
 import io.livemirror.query.QueryServiceOptions;
+import io.livemirror.query.WorkerCache;
 import io.livemirror.server.config.MemoryLayout;
 import io.livemirror.server.config.NodeConfig;
 import io.livemirror.server.http.Administration;
@@ -196,6 +197,9 @@ final class Node {
                 host,
                 host.getPins()));
         queries.setNamedSnapshots(snapshots.getOpenSnapshots());
+        if (config.node().scanWorker()) {
+            queries.setWorkerCache(addService(WorkerCache.start(objectStore, storage.getBufferPool())));
+        }
         attachments.attachService(queries);
         // Services close in reverse order, so this precedes the closing of the stores.
         addService((AutoCloseable) storage::keepRowCopies);

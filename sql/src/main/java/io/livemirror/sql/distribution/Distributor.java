@@ -59,6 +59,9 @@ public final class Distributor {
     /** A filter can keep this many times its estimate, and a needless exchange costs less than a missing one. */
     private static final int MAX_ESTIMATE_ERROR = 10;
 
+    /** A scan is long from this multiple of the minimum of an exchange. */
+    private static final int STRIPED_ROW_FACTOR = 20;
+
     private final CardinalityEstimator estimator;
     private final boolean hasSingleSource;
     private final boolean hasLevel3;
@@ -178,7 +181,8 @@ public final class Distributor {
         RowDistribution input = placeNode(rows);
         List<Expression> keys = Assignment.getValues(aggregate.keys());
         List<Expression> outputKeys = List.copyOf(Assignment.getColumns(aggregate.keys()));
-        if (isGrouped(input, keys) || !aggregate.calls().stream().allMatch(AggregateInvocation::isSplittable)) {
+        if ((isGrouped(input, keys) && !needsStripes(input, rows, keys))
+                || !aggregate.calls().stream().allMatch(AggregateInvocation::isSplittable)) {
             RowDistribution grouped = groupRows(input, rows, keys);
             LogicalNode plan = LogicalNode.of(aggregate, grouped.plan());
             return new RowDistribution(
@@ -191,7 +195,8 @@ public final class Distributor {
 
         Aggregate twoPhase = new Aggregate(aggregate.keys(), aggregate.calls(), true);
         long maxGroupCount = minExchangeRowCount / GATHERED_ROW_DIVISOR;
-        if (keys.isEmpty()
+        if (hasSingleSource
+                || keys.isEmpty()
                 || !isLarge(rows)
                 || (estimator.estimateMaxGroupCount(rows, keys) <= (double) maxGroupCount
                         && aggregate.calls().stream()
@@ -207,6 +212,20 @@ public final class Distributor {
         return input.withExchangedPlan(
                 LogicalNode.of(twoPhase, LogicalNode.of(exchange, input.plan())),
                 input.nodeKeys().applyExchange(exchange, outputKeys));
+    }
+
+    /** A long scan of the only source can run on several nodes if the gateway merges its few groups. */
+    private boolean needsStripes(RowDistribution input, LogicalNode rows, List<Expression> keys) {
+        return hasSingleSource
+                && input.isDistributed()
+                && rows.getFreeColumns().isEmpty()
+                && rows.listOperators().stream()
+                        .allMatch(operator -> operator instanceof Filter
+                                || operator instanceof Compute
+                                || operator instanceof GroupingSets
+                                || (operator instanceof Scan scan
+                                        && scan.statistics().rowCount() / STRIPED_ROW_FACTOR >= minExchangeRowCount))
+                && (keys.isEmpty() || estimator.estimateGroupCount(rows, keys) <= MAX_SMALL_ROW_COUNT);
     }
 
     private static List<SourceKey> selectVisibleKeys(Stream<SourceKey> keys, LogicalNode plan) {

@@ -1,9 +1,6 @@
 package io.livemirror.storage.object;
 
-import io.livemirror.core.io.LocalRange;
-import io.livemirror.core.io.ReadableFile;
 import io.livemirror.storage.memory.ReferenceCounted;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,42 +46,11 @@ final class OpenPack extends ReferenceCounted implements VerifiedCopy {
     }
 
     /** One data file of the pack. */
-    final class PackedFile implements ReadableFile {
+    final class PackedFile extends FileSlice {
         volatile @Nullable VerifiedCopy verifiedCopy;
-        private final RangeObject.Slice slice;
 
         private PackedFile(RangeObject.Slice slice) {
-            this.slice = slice;
-        }
-
-        @Override
-        public long getByteSize() {
-            return slice.byteCount();
-        }
-
-        @Override
-        public void readBytes(long position, MemorySegment target) throws IOException {
-            object.readBytes(slice.offset() + position, target);
-        }
-
-        @Override
-        public boolean loadRange(long start, long end) throws IOException {
-            return object.loadRange(slice.offset() + start, slice.offset() + end);
-        }
-
-        @Override
-        public @Nullable LocalRange findUncachedRange(long start, long end) {
-            return object.findUncachedRange(slice.offset() + start, slice.offset() + end);
-        }
-
-        @Override
-        public void requestRange(long start, long end) {
-            object.requestRange(slice.offset() + start, slice.offset() + end);
-        }
-
-        @Override
-        public void refreshRange(long start, long end) throws IOException {
-            object.refreshRange(slice.offset() + start, slice.offset() + end);
+            super(object, slice);
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.livemirror.storage.rowgroup;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.BlockAddressTable;
 import io.livemirror.core.encoding.BytesBounds;
+import io.livemirror.core.encoding.BytesBoundsCache;
 import io.livemirror.core.encoding.ColumnAdapter;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.SymbolTable;
@@ -31,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,7 @@ public final class FileData extends RowData implements VerifiedCopy {
     private final DataFile file;
     private final RowIdMap rowIds;
     private final int schemaVersion;
-    private final Map<Integer, BytesBounds> boundsByColumnId = new ConcurrentHashMap<>(0);
+    private final BytesBoundsCache bounds = new BytesBoundsCache();
     private volatile @Nullable RowCopy rowCopy;
     private volatile List<Integer> copiedColumnIds = List.of();
 
@@ -275,21 +275,9 @@ public final class FileData extends RowData implements VerifiedCopy {
             return schemaVersion;
         }
 
-        /** Other threads scan without bounds while one computes them. */
         @Override
         public BytesBounds getBytesBounds(int columnId) {
-            BytesBounds bounds = boundsByColumnId.putIfAbsent(columnId, BytesBounds.NONE);
-            if (bounds != null) {
-                return bounds;
-            }
-            try {
-                bounds = BytesBounds.computeBounds(Objects.requireNonNull(findColumn(columnId)));
-            } catch (RuntimeException e) {
-                boundsByColumnId.remove(columnId);
-                throw e;
-            }
-            boundsByColumnId.put(columnId, bounds);
-            return bounds;
+            return bounds.getBounds(columnId, this::findColumn);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.livemirror.storage.snapshot;
 
+import io.livemirror.storage.RowGroupLocation;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.rowgroup.Bitmaps;
@@ -50,6 +51,11 @@ record IndexedRowGroup(PinnedRowGroup view, int[] matchedRows, int indexedRowCou
     @Override
     public RowGroupReader openReader() {
         return view.openReader();
+    }
+
+    @Override
+    public RowGroupLocation getLocation() {
+        return view.getLocation();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.livemirror.storage.snapshot;
 
+import io.livemirror.storage.RowGroupLocation;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.rowgroup.Bitmaps;
@@ -31,6 +32,18 @@ record PinnedRowGroup(Pin pin, RowGroup group, int rowCount) implements RowGroup
             throw pin.createClosedError();
         }
         return reader;
+    }
+
+    @Override
+    public RowGroupLocation getLocation() {
+        return new RowGroupLocation(
+                group.getId(),
+                group.getFirstRowId(),
+                group.getEndRowId(),
+                group.getObject(),
+                group.getData().getSchemaVersion(),
+                rowCount == group.getEndRowIndex(),
+                group.estimateBytes(1));
     }
 
     @Override

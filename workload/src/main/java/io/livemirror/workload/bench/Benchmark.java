@@ -22,6 +22,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -137,6 +138,10 @@ public final class Benchmark {
                 }
                 if (settings.scenario() == Scenario.SCAN_COMPARISON) {
                     comparison.timeUnderLoad(window);
+                }
+                if (settings.scenario() == Scenario.SCAN_SCALING) {
+                    new ScanScaling(run, settings.scenarioClientCount(), report)
+                            .runPhases(window, Objects.requireNonNull(cluster));
                 }
                 return true;
             });

@@ -163,7 +163,7 @@ final class ResourceMonitor implements AutoCloseable {
         }
     }
 
-    private static double readCpuSeconds(ProcessHandle process) {
+    static double readCpuSeconds(ProcessHandle process) {
         return process.info()
                 .totalCpuDuration()
                 .map(duration -> duration.toNanos() / 1e9)

@@ -42,6 +42,8 @@ public enum Scenario {
     SINGLE_SOURCE,
     /** Times each query without the cache: under load, idle, and in DuckDB. */
     SCAN_COMPARISON,
+    /** Compares scans on the replicas, on all scan workers and on one; without workers, with and without stripes. */
+    SCAN_SCALING,
     /** Only updates {@code hub_load} and the diverse workload's wide table. */
     PARTIAL_UPDATES,
     /** Sends the same updates with complete rows. */
@@ -64,6 +66,7 @@ public enum Scenario {
             case OPEN_CURSORS -> 600;
             case WORKSPACE -> 40;
             case DASHBOARD_OVERLOAD -> 240;
+            case SCAN_SCALING -> 12;
             default -> 60;
         };
     }
@@ -85,7 +88,7 @@ public enum Scenario {
         return switch (this) {
             case OVERLOAD ->
                 ChangeMix.DEFAULT.withOverload(Timestamps.toMicros(warmUp) + ScenarioEvent.START_DELAY_MICROS);
-            case SOAK, LONG_SCAN, OVERLAPPING_SCANS -> ChangeMix.SOAK;
+            case SOAK, LONG_SCAN, OVERLAPPING_SCANS, SCAN_SCALING -> ChangeMix.SOAK;
             case HOT_ROWS ->
                 ChangeMix.SOAK.withHotRows(Math.min(MAX_HOT_ROW_SHARE, HOT_ROW_RATE / rate), HOT_ROW_COUNT);
             case REWRITE_RACE -> ChangeMix.SOAK.withKeyChanges();

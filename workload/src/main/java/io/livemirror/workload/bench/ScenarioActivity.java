@@ -22,12 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 
 /** What a scenario does beside the ordinary load, and the criteria that it adds. */
 final class ScenarioActivity {
@@ -53,6 +48,7 @@ final class ScenarioActivity {
     private final TimeWindow window;
     private final ResourceMonitor monitor;
     private final Report report;
+    private final ConcurrentScans clients;
     private final List<TimeWindow> disruptions = new CopyOnWriteArrayList<>();
 
     ScenarioActivity(
@@ -68,6 +64,7 @@ final class ScenarioActivity {
         this.window = window;
         this.monitor = monitor;
         this.report = report;
+        clients = new ConcurrentScans(run, window, clientCount, report);
     }
 
     /** Returns the intervals in which the scenario delays visibility on purpose, so that the lag limit does not apply. */
@@ -101,7 +98,7 @@ final class ScenarioActivity {
                 runConcurrentScans(
                         QueryRole.DASHBOARD,
                         new QuerySession.Settings(LoadRun.DRAIN_TIMEOUT, OVERLOAD_FRESHNESS_LIMIT, false));
-            case OPEN_CURSORS -> runInParallel(clientCount, this::holdCursor);
+            case OPEN_CURSORS -> ConcurrentScans.runInParallel(clientCount, this::holdCursor);
             case UNCACHED_SCAN -> runUncachedScans();
             case REWRITE_RACE -> auditRepeatedly();
             default -> {}
@@ -131,62 +128,26 @@ final class ScenarioActivity {
                     report.putFigure("retained_disk_gib", (monitor.measureDiskBytes() - initialBytes) / (1 << 30));
                 },
                 Thread::startVirtualThread);
-        List<Observation> scans = runInParallel(scanCount, index -> {
+        List<Observation> scans = ConcurrentScans.runInParallel(scanCount, index -> {
             Timestamps.sleepUntil(window.interpolateTime(0.5 * index / scanCount));
             return List.of(SlowScan.runExport(run, index, window.endMicros()));
         });
         report.putFigure("longest_scan_seconds", Distribution.ofLatency(scans).getPercentile(100) / 1000);
-        requireAnswers(scans);
+        clients.requireAnswers(scans);
         retentionReport.join();
         Timestamps.sleepUntil(Timestamps.getCurrentMicros() + RELEASE_WAIT_MICROS);
         report.putFigure("retained_disk_after_scans_gib", (monitor.measureDiskBytes() - initialBytes) / (1 << 30));
     }
 
-    /** Each client sends its next query when the last has ended, and stops at a failure other than a stale snapshot. */
     private void runConcurrentScans(QueryRole role, QuerySession.Settings settings) {
-        List<QueryTemplate> templates =
-                QueryTemplate.listByRole(run.getWorkload().kind(), role);
-        AtomicLong nextScanNumber = new AtomicLong();
-        List<Observation> scans = runInParallel(clientCount, index -> {
-            List<Observation> completed = new ArrayList<>();
-            waitForConnectionTurn(index);
-            try (QuerySession session = new QuerySession(run.getEndpoints(), index, settings)) {
-                while (window.containsTime(Timestamps.getCurrentMicros())) {
-                    long scanNumber = nextScanNumber.incrementAndGet();
-                    long parameter =
-                            role == QueryRole.ANALYST ? -scanNumber : scanNumber % QueryTemplate.PARAMETER_SET_COUNT;
-                    Observation scan = session.executeQuery(
-                            templates.get((int) (scanNumber % templates.size())),
-                            parameter,
-                            Timestamps.getCurrentMicros(),
-                            scanNumber <= templates.size());
-                    completed.add(scan);
-                    if (scan.wasRefused()) {
-                        Timestamps.sleepUntil(scan.receivedMicros() + Timestamps.MICROS_PER_SECOND);
-                    } else if (scan.answer() == null) {
-                        break;
-                    }
-                }
-            }
-            return completed;
-        });
-        scans.forEach(run::recordObservation);
-        requireAnswers(scans.stream().filter(scan -> !scan.wasRefused()).toList());
-        long answerCount = scans.stream()
-                .filter(scan -> scan.answer() != null && window.containsTime(scan.receivedMicros()))
-                .count();
         report.putFigure(
-                "concurrent_scans_per_second", answerCount * 1e6 / (window.endMicros() - window.startMicros()));
-    }
-
-    /** Spreads the clients' connections over the first tenth of the measurement. */
-    private void waitForConnectionTurn(int clientIndex) {
-        Timestamps.sleepUntil(window.interpolateTime(0.1 * clientIndex / clientCount));
+                "concurrent_scans_per_second",
+                ConcurrentScans.computeAnswerRate(clients.runClients(role, settings, List.of()), window));
     }
 
     /** Reads one page of a cursor, and the next when the measurement ends. */
     private List<Observation> holdCursor(int clientIndex) {
-        waitForConnectionTurn(clientIndex);
+        clients.waitForConnectionTurn(clientIndex);
         try (QuerySession session = new QuerySession(
                         run.getEndpoints(),
                         clientIndex,
@@ -296,27 +257,5 @@ final class ScenarioActivity {
             report.requireCondition(
                     Double.isNaN(factor) || factor <= MAX_GROWTH_FACTOR, "%s grew by a factor of %.2f", name, factor);
         });
-    }
-
-    private void requireAnswers(List<Observation> scans) {
-        scans.stream()
-                .filter(scan -> scan.answer() == null)
-                .limit(1)
-                .forEach(scan -> report.requireCondition(
-                        false,
-                        "%s failed with %s: %s",
-                        scan.formatDescription(),
-                        String.valueOf(scan.sqlState()),
-                        String.valueOf(scan.errorMessage())));
-    }
-
-    private static List<Observation> runInParallel(int clientCount, IntFunction<List<Observation>> client) {
-        try (ExecutorService executor =
-                Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
-            List<CompletableFuture<List<Observation>>> results = IntStream.range(0, clientCount)
-                    .mapToObj(index -> CompletableFuture.supplyAsync(() -> client.apply(index), executor))
-                    .toList();
-            return results.stream().flatMap(result -> result.join().stream()).toList();
-        }
     }
 }

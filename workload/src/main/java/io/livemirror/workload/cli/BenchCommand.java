@@ -67,6 +67,12 @@ public final class BenchCommand extends MeasurementCommand {
             description = "The number of local nodes. The default is 3, or 1 with --workload large.")
     private @Nullable Integer nodeCount;
 
+    @Option(
+            names = "--scan-workers",
+            paramLabel = "N",
+            description = "Adds local scan workers, each on an eighth of the nodes' cores.")
+    private int scanWorkerCount;
+
     @Option(names = "--no-queries", description = "Runs only the lag probes.")
     boolean omitsQueries;
 
@@ -145,6 +151,9 @@ public final class BenchCommand extends MeasurementCommand {
         WorkloadOptions.checkOption(
                 existingCluster == null || (nodeCount == null && scenario != Scenario.RESTART),
                 "--nodes and --scenario restart need local nodes, not --servers");
+        WorkloadOptions.checkOption(
+                existingCluster == null || (scanWorkerCount == 0 && scenario != Scenario.SCAN_SCALING),
+                "--scan-workers and --scenario scan-scaling need local nodes, not --servers");
         if (existingCluster == null && isLarge() && clusterOptions.memory == null) {
             clusterOptions.memory = LARGE_WORKLOAD_MEMORY;
         }
@@ -154,8 +163,10 @@ public final class BenchCommand extends MeasurementCommand {
         }
         LocalClusterOptions defaults = clusterOptions.createOptions(getMaxDefaultGibibytes());
         int localNodeCount = Objects.requireNonNullElse(nodeCount, isLarge() ? 1 : defaults.nodeCount());
-        try (ManagedCluster cluster =
-                startCluster(new LocalClusterOptions(localNodeCount, defaults.basePort(), defaults.memory()), true)) {
+        try (ManagedCluster cluster = startCluster(
+                new LocalClusterOptions(localNodeCount, defaults.basePort(), defaults.memory())
+                        .withScanWorkerCount(scanWorkerCount),
+                true)) {
             return new Benchmark(settings, cluster.getEndpoints(), cluster, System.out).runBenchmark();
         }
     }
@@ -191,6 +202,7 @@ public final class BenchCommand extends MeasurementCommand {
         QueryMix queryMix = omitsQueries || scenario == Scenario.SCAN_COMPARISON
                 ? QueryMix.PROBES_ONLY
                 : QueryMix.DEFAULT.withAggregateCache(!omitsCache).withAnalystRate(getAnalystRate());
+        queryMix = scenario == Scenario.SCAN_SCALING ? queryMix.withoutAnalysts() : queryMix;
         WorkloadOptions.checkOption(
                 !createsIndexes || workload.kind().getTables().contains(Table.PARCEL),
                 "--indexes needs a workload with the table parcel");

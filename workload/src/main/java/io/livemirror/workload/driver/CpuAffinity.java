@@ -1,11 +1,14 @@
 package io.livemirror.workload.driver;
 
 import io.livemirror.execution.scheduler.IdleCores;
+import io.livemirror.server.local.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,23 @@ public record CpuAffinity(List<Integer> clientCpus, List<Integer> nodeCpus) {
         return clientCount == 0
                 ? null
                 : new CpuAffinity(cpus.subList(0, clientCount), cpus.subList(clientCount, cpus.size()));
+    }
+
+    /** Each scan worker gets an eighth of {@link #nodeCpus}, and all together at most half. The other nodes share the rest. */
+    public Map<Integer, String> assignCpuLists(LocalClusterOptions options) {
+        int workerCount = options.scanWorkerCount();
+        int cpusPerWorker = Math.max(1, nodeCpus.size() / Math.max(8, 2 * workerCount));
+        int reservedCount = Math.min(workerCount * cpusPerWorker, nodeCpus.size() / 2);
+        Map<Integer, String> cpuLists = new HashMap<>();
+        for (int nodeId = 1; nodeId <= options.nodeCount(); nodeId++) {
+            cpuLists.put(nodeId, formatCpuList(nodeCpus.subList(0, nodeCpus.size() - reservedCount)));
+        }
+        for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
+            int end = nodeCpus.size() - workerIndex * cpusPerWorker % reservedCount;
+            cpuLists.put(
+                    options.nodeCount() + 1 + workerIndex, formatCpuList(nodeCpus.subList(end - cpusPerWorker, end)));
+        }
+        return cpuLists;
     }
 
     public static String formatCpuList(List<Integer> cpus) {

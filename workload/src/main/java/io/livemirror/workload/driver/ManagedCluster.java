@@ -11,10 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -49,15 +47,17 @@ public final class ManagedCluster implements AutoCloseable {
         this.keepsFiles = keepsFiles;
         this.progress = progress;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-        Map<Integer, String> cpuLists = new HashMap<>();
+        Map<Integer, String> cpuLists = affinity == null ? Map.of() : affinity.assignCpuLists(options);
         if (affinity != null) {
-            IntStream.rangeClosed(1, options.nodeCount())
-                    .forEach(nodeId -> cpuLists.put(nodeId, CpuAffinity.formatCpuList(affinity.nodeCpus())));
             CpuAffinity.pinProcess(affinity.clientCpus());
         }
         List<NodeStatus> nodes = cluster.start(options.withCpuLists(cpuLists).withStopsWithCaller());
         this.endpoints = ClusterEndpoints.fromIngestAddresses(
-                nodes.stream().map(NodeStatus::formatIngestAddress).toList(), cluster.readCredentials());
+                nodes.stream()
+                        .filter(node -> !node.scanWorker())
+                        .map(NodeStatus::formatIngestAddress)
+                        .toList(),
+                cluster.readCredentials());
         progress.printf(
                 "Started %d nodes with --memory %s in %s%s%n",
                 nodes.size(),

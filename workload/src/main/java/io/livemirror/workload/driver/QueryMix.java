@@ -34,6 +34,10 @@ public record QueryMix(
                 probeCount, dashboardCount, analystCount, scansPerSecond, usesAggregateCache, excludedSourceIndex);
     }
 
+    public QueryMix withoutAnalysts() {
+        return new QueryMix(probeCount, dashboardCount, 0, 0, usesAggregateCache, excludedSourceIndex);
+    }
+
     public QueryMix withExcludedSource(int sourceIndex) {
         return new QueryMix(probeCount, dashboardCount, analystCount, analystRate, usesAggregateCache, sourceIndex);
     }

@@ -1,0 +1,149 @@
+package io.livemirror.query;
+
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.execution.scan.Stripes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/**
+ * Divides one query's splits among the scan workers or the replicas, and remembers the workers that failed it. Each list of splits
+ * has at most one per source. Thread-safe.
+ */
+final class SplitAssigner {
+    /** A worker that has lost this many replicas may be the one that is cut off. */
+    private static final int MAX_LOST_REPLICA_COUNT = 2;
+
+    private final ReplicaChooser replicas;
+    private final ScanWorkers workers;
+    private final RemoteFragments remoteFragments;
+    private final long stripeRowCount;
+    private final Set<Integer> failedWorkerIds = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Integer> lostReplicaCounts = new ConcurrentHashMap<>();
+
+    SplitAssigner(ReplicaChooser replicas, ScanWorkers workers, RemoteFragments remoteFragments, long stripeRowCount) {
+        this.replicas = replicas;
+        this.workers = workers;
+        this.remoteFragments = remoteFragments;
+        this.stripeRowCount = stripeRowCount;
+    }
+
+    boolean usesWorkers(ScanMode mode) {
+        return !listWorkerIds(mode, failedWorkerIds::contains).isEmpty();
+    }
+
+    /** Groups the stripes of {@code splits} by node. {@code sourcesByReplica} has the replica that was chosen for each. */
+    Map<Integer, List<Split>> assignSplits(
+            List<Split> splits, Map<Integer, List<SourceDefinition>> sourcesByReplica, ScanMode mode) {
+        return divideSplits(splits, sourcesByReplica, mode, listWorkerIds(mode, failedWorkerIds::contains));
+    }
+
+    /** Groups the stripes of {@code splits} by nodes other than {@code lateNodeId}, or returns nothing if there are none. */
+    Map<Integer, List<Split>> findAlternatives(List<Split> splits, int lateNodeId, ScanMode mode) {
+        if (!splits.getFirst().isOnScanWorker()) {
+            return divideSplits(
+                    splits,
+                    replicas.findAlternatives(Split.listSources(splits), lateNodeId),
+                    ScanMode.SHORT,
+                    List.of());
+        }
+        List<Integer> workerIds = listWorkerIds(mode, id -> id == lateNodeId || failedWorkerIds.contains(id));
+        Map<Integer, List<SourceDefinition>> sourcesByReplica = new TreeMap<>();
+        splits.forEach(split -> sourcesByReplica
+                .computeIfAbsent(split.replicaNodeId, _ -> new ArrayList<>())
+                .add(split.source));
+        return workerIds.isEmpty() ? Map.of() : divideSplits(splits, sourcesByReplica, mode, workerIds);
+    }
+
+    /** Records that {@code nodeId} did not finish {@code splits}, or throws if trying again is pointless. */
+    void recordFailure(int nodeId, List<Split> splits, FragmentFailure failure) {
+        boolean isUnavailable = failure.getKind() == FragmentFailure.Kind.UNAVAILABLE;
+        int failedNodeId = nodeId;
+        if (splits.isEmpty()
+                || !splits.getFirst().isOnScanWorker()
+                || failure.getKind() == FragmentFailure.Kind.QUERY_ERROR) {
+            replicas.recordFailure(nodeId, Split.listSources(splits), failure);
+        } else if (failure.getSourceId() == FragmentFailure.ALL_SOURCES) {
+            failedWorkerIds.add(nodeId);
+        } else {
+            // A worker names a source if the cause is that source's replica.
+            Split failed = splits.stream()
+                    .filter(split -> failure.concernsSource(split.source.id()))
+                    .findFirst()
+                    .orElseThrow();
+            failedNodeId = failed.replicaNodeId;
+            if (isUnavailable && lostReplicaCounts.merge(nodeId, 1, Integer::sum) >= MAX_LOST_REPLICA_COUNT) {
+                failedWorkerIds.add(nodeId);
+            }
+            // All workers report the loss of one replica, which counts once.
+            if (!isUnavailable || replicas.getFailureCount(failedNodeId) == 0) {
+                replicas.recordFailure(failedNodeId, List.of(failed.source), failure);
+            }
+        }
+        if (isUnavailable) {
+            remoteFragments.recordSilence(failedNodeId);
+        }
+    }
+
+    private List<Integer> listWorkerIds(ScanMode mode, Predicate<Integer> isExcluded) {
+        return mode == ScanMode.SHORT ? List.of() : workers.listWorkerIds(isExcluded);
+    }
+
+    private Map<Integer, List<Split>> divideSplits(
+            List<Split> splits,
+            Map<Integer, List<SourceDefinition>> sourcesByReplica,
+            ScanMode mode,
+            List<Integer> workerIds) {
+        Map<Integer, Split> splitsBySourceId = new HashMap<>();
+        splits.forEach(split -> splitsBySourceId.put(split.source.id(), split));
+        StripeOwners owners = workerIds.isEmpty() ? null : workers.getOwners(Split.listSources(splits), workerIds);
+        Set<Integer> busyNodeIds = new HashSet<>(sourcesByReplica.keySet());
+        Map<Integer, List<Split>> splitsByNode = new TreeMap<>();
+        long startNanos = System.nanoTime();
+        sourcesByReplica.forEach((replicaId, sources) -> {
+            for (SourceDefinition source : sources) {
+                Split split = Objects.requireNonNull(splitsBySourceId.get(source.id()));
+                long slotMask = split.stripes.slotMask();
+                Map<Integer, Long> masksByNodeId;
+                if (mode != ScanMode.STRIPES || !split.isDivisible()) {
+                    masksByNodeId = Map.of(
+                            owners == null ? replicaId : owners.getFirstOwnerId(source.id(), slotMask), slotMask);
+                } else if (owners != null) {
+                    masksByNodeId = owners.divideSlots(source.id(), slotMask);
+                } else {
+                    SortedSet<Integer> nodeIds =
+                            new TreeSet<>(replicas.findIdleReplicas(source, busyNodeIds, startNanos));
+                    nodeIds.add(replicaId);
+                    busyNodeIds.addAll(nodeIds);
+                    masksByNodeId = alternateSlots(slotMask, List.copyOf(nodeIds));
+                }
+                masksByNodeId.forEach((nodeId, mask) -> splitsByNode
+                        .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                        .add(split.createCopy(
+                                mask == slotMask ? split.stripes : new Stripes(stripeRowCount, mask),
+                                owners == null ? FragmentAssignment.OWN_REPLICA : replicaId)));
+            }
+        });
+        return splitsByNode;
+    }
+
+    private static Map<Integer, Long> alternateSlots(long slotMask, List<Integer> nodeIds) {
+        Map<Integer, Long> masksByNodeId = new TreeMap<>();
+        for (long remaining = slotMask; remaining != 0; remaining &= remaining - 1) {
+            masksByNodeId.merge(
+                    nodeIds.get(Long.numberOfTrailingZeros(remaining) % nodeIds.size()),
+                    Long.lowestOneBit(remaining),
+                    Long::sum);
+        }
+        return masksByNodeId;
+    }
+}

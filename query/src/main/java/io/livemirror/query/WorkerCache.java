@@ -1,0 +1,100 @@
+package io.livemirror.query;
+
+import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.memory.HeapShare;
+import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.storage.ObjectInventory;
+import io.livemirror.storage.object.ObjectName;
+import io.livemirror.storage.object.SharedFile;
+import io.livemirror.storage.object.SharedFileCache;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a scan worker keeps between fragments: open data files, and the columns of rows that only replicas have. Thread-safe. */
+public final class WorkerCache implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCache.class);
+    /** The objects of an open file, without its footer. */
+    private static final int FILE_HEAP_BYTES = 1 << 10;
+
+    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
+    /** An open file keeps its space in a directory, but not in a remote store, whose listings also cost money. */
+    private static final Duration MIN_REMOTE_LISTING_INTERVAL = Duration.ofMinutes(1);
+
+    final BufferPool pool;
+    // A worker has no write buffers and no history, so it uses their shares of the heap.
+    final SharedFileCache<ColumnKey> bufferedColumns =
+            new SharedFileCache<>(HeapShare.WRITE_BUFFERS.getBytes(), file -> FILE_HEAP_BYTES + file.getByteSize());
+
+    private final SharedFileCache<RemotePart.StoredFile> files =
+            new SharedFileCache<>(HeapShare.HISTORY.getBytes(), _ -> FILE_HEAP_BYTES);
+    private final ObjectStore objectStore;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("worker-cache").daemon().factory());
+    private final Map<Integer, Long> listingNanosBySourceId = new HashMap<>();
+
+    record ColumnKey(RemotePart.BufferedRows rows, int columnId) {}
+
+    private WorkerCache(ObjectStore objectStore, BufferPool pool) {
+        this.objectStore = objectStore;
+        this.pool = pool;
+    }
+
+    public static WorkerCache start(ObjectStore objectStore, BufferPool pool) {
+        WorkerCache cache = new WorkerCache(objectStore, pool);
+        var _ = cache.timer.scheduleWithFixedDelay(
+                cache::removeObsoleteFiles, SWEEP_INTERVAL.toSeconds(), SWEEP_INTERVAL.toSeconds(), TimeUnit.SECONDS);
+        return cache;
+    }
+
+    /** Returns a file with a new reference. A replica's pin must keep its object. */
+    SharedFile acquireFile(RemotePart.StoredFile file) {
+        return files.acquireFile(file, () -> SharedFile.openObject(objectStore, file.formatKey(), file.slice()));
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        files.listKeys().forEach(files::removeFile);
+        bufferedColumns.listKeys().forEach(bufferedColumns::removeFile);
+    }
+
+    private void removeObsoleteFiles() {
+        try {
+            bufferedColumns.removeUnusedFiles();
+            Map<Integer, List<RemotePart.StoredFile>> filesBySourceId =
+                    files.listKeys().stream().collect(Collectors.groupingBy(RemotePart.StoredFile::sourceId));
+            listingNanosBySourceId.keySet().retainAll(filesBySourceId.keySet());
+            for (Map.Entry<Integer, List<RemotePart.StoredFile>> source : filesBySourceId.entrySet()) {
+                Long dueNanos = listingNanosBySourceId.get(source.getKey());
+                if (dueNanos == null || System.nanoTime() - dueNanos >= 0) {
+                    removeDeletedFiles(source.getKey(), source.getValue());
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            LOGGER.warn("Cannot find the cached files that have been deleted: {}", e.toString());
+        }
+    }
+
+    private void removeDeletedFiles(int sourceId, List<RemotePart.StoredFile> openFiles) throws IOException {
+        Set<String> storedKeys = Set.copyOf(objectStore.list(ObjectName.formatPrefix(sourceId)));
+        for (RemotePart.StoredFile file : openFiles) {
+            if (!storedKeys.contains(file.formatKey())) {
+                files.removeFile(file);
+                objectStore.invalidate(file.formatKey());
+            }
+        }
+        Duration interval = ObjectInventory.computeListingInterval(storedKeys.size())
+                .plus(objectStore.isRemote() ? MIN_REMOTE_LISTING_INTERVAL : Duration.ZERO);
+        listingNanosBySourceId.put(sourceId, System.nanoTime() + interval.toNanos());
+    }
+}
