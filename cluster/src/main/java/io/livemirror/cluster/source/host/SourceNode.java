@@ -68,6 +68,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SourceNode implements IngestService, ServingStores {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceNode.class);
+    private static final long MICROS_PER_COMPARED_BACKLOG = 10;
 
     private final Executor logExecutor;
     private final SteadyClock clock;
@@ -94,6 +95,8 @@ public final class SourceNode implements IngestService, ServingStores {
     private final int firstNewSourceId;
 
     private Catalog catalog;
+    private int oldestBackloggedSourceId;
+    private long backlogComparisonMicros;
     private long heldHorizonMicros;
     private long holdStartMicros;
     private long horizonReleaseMicros = Long.MIN_VALUE;
@@ -379,9 +382,15 @@ public final class SourceNode implements IngestService, ServingStores {
     boolean updateBacklog(int sourceId, boolean hasBacklog) {
         if (hasBacklog ? backloggedSourceIds.add(sourceId) : backloggedSourceIds.remove(sourceId)) {
             hasSeveralBacklogs = backloggedSourceIds.size() > 1;
+            backlogComparisonMicros = Long.MIN_VALUE;
         }
-        return hasBacklog
-                && sourceId == Collections.min(backloggedSourceIds, Comparator.comparingLong(this::getServedWatermark));
+        // A comparison for each event would take time in the square of the sources, exactly while the node is behind.
+        if (hasBacklog && clock.getMicros() >= backlogComparisonMicros) {
+            backlogComparisonMicros = clock.getMicros() + MICROS_PER_COMPARED_BACKLOG * backloggedSourceIds.size();
+            oldestBackloggedSourceId =
+                    Collections.min(backloggedSourceIds, Comparator.comparingLong(this::getServedWatermark));
+        }
+        return hasBacklog && sourceId == oldestBackloggedSourceId;
     }
 
     private long getServedWatermark(int sourceId) {

@@ -6,13 +6,10 @@ import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +19,10 @@ final class SourceReports {
             Comparator.comparingInt(ReplicaReport::recoveryEpoch).thenComparingLong(ReplicaReport::getPinnableMicros);
 
     private final int sourceId;
-    private final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
+
+    /** In the order of their node ids. They are updated in place, hundreds of times a second. */
+    private final List<Member> members = new ArrayList<>(3);
+
     private @Nullable ReplicaReport highestServing;
     private long highestContactMicros;
     private SourceProgress.Contact latestContact = SourceProgress.INITIAL.contact();
@@ -31,8 +31,18 @@ final class SourceReports {
     private @Nullable RecentContacts recentContacts;
 
     private long catalogVersion;
-    private final Map<Integer, Long> contactMicrosByNode = new HashMap<>();
     private ImmutableView.@Nullable Source published;
+
+    private static final class Member {
+        final int nodeId;
+        ReplicaReport report;
+        long contactMicros;
+
+        Member(int nodeId, ReplicaReport report) {
+            this.nodeId = nodeId;
+            this.report = report;
+        }
+    }
 
     SourceReports(int sourceId) {
         this.sourceId = sourceId;
@@ -47,8 +57,14 @@ final class SourceReports {
         // A contact with an earlier process of a node whose clock has since moved back converts to a future time.
         long reportContactMicros = Math.min(convertedMicros, latestContactSeenMicros);
         catalogVersion = Math.max(catalogVersion, report.catalogVersion());
-        reports.put(nodeId, report);
-        contactMicrosByNode.put(nodeId, reportContactMicros);
+        Member member = findMember(nodeId);
+        if (member == null) {
+            member = new Member(nodeId, report);
+            members.add(member);
+            members.sort(Comparator.comparingInt(other -> other.nodeId));
+        }
+        member.report = report;
+        member.contactMicros = reportContactMicros;
         published = null;
         if (report.serving() && (highestServing == null || PROGRESS_ORDER.compare(report, highestServing) >= 0)) {
             if (highestServing != null && report.recoveryEpoch() != highestServing.recoveryEpoch()) {
@@ -68,7 +84,7 @@ final class SourceReports {
     }
 
     void remove(int nodeId) {
-        if (reports.remove(nodeId) != null) {
+        if (members.remove(findMember(nodeId))) {
             published = null;
         }
     }
@@ -81,9 +97,9 @@ final class SourceReports {
 
     /** Returns the corruption that keeps a replica from serving, if no other one serves. */
     Optional<String> findCorruption() {
-        return reports.values().stream().anyMatch(ReplicaReport::serving)
+        return streamReports().anyMatch(ReplicaReport::serving)
                 ? Optional.empty()
-                : reports.values().stream()
+                : streamReports()
                         .filter(ReplicaReport::isCorruptionError)
                         .flatMap(report -> Stream.ofNullable(report.error()))
                         .findFirst();
@@ -91,41 +107,63 @@ final class SourceReports {
 
     @Nullable
     LagTrace findTrace(int nodeId) {
-        ReplicaReport report = reports.get(nodeId);
-        return report == null ? null : report.trace();
+        Member member = findMember(nodeId);
+        return member == null ? null : member.report.trace();
     }
 
     /** Returns whether the most advanced replica, which the sender follows, is starved. */
     boolean isStarved() {
-        return reports.values().stream()
-                .filter(ReplicaReport::serving)
-                .max(PROGRESS_ORDER)
-                .filter(report -> report.isStarved() && !report.finished())
-                .isPresent();
+        Member advanced = findMostAdvanced();
+        return advanced != null && advanced.report.isStarved() && !advanced.report.finished();
     }
 
     boolean isServedBy(int nodeId) {
-        ReplicaReport report = reports.get(nodeId);
-        return report != null && report.serving();
+        Member member = findMember(nodeId);
+        return member != null && member.report.serving();
+    }
+
+    private @Nullable Member findMember(int nodeId) {
+        for (Member member : members) {
+            if (member.nodeId == nodeId) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Member findMostAdvanced() {
+        Member advanced = null;
+        for (Member member : members) {
+            if (member.report.serving()
+                    && (advanced == null || PROGRESS_ORDER.compare(member.report, advanced.report) > 0)) {
+                advanced = member;
+            }
+        }
+        return advanced;
+    }
+
+    private Stream<ReplicaReport> streamReports() {
+        return members.stream().map(member -> member.report);
     }
 
     ImmutableView.@Nullable Source publish() {
         if (published == null && highestServing != null) {
             List<SourceWatermark.Replica> replicas = new ArrayList<>(2);
-            reports.forEach((nodeId, report) -> {
-                if (report.serving()) {
-                    replicas.add(new SourceWatermark.Replica(nodeId, report.getPinnableMicros()));
+            for (Member member : members) {
+                if (member.report.serving()) {
+                    replicas.add(new SourceWatermark.Replica(member.nodeId, member.report.getPinnableMicros()));
                 }
-            });
+            }
             replicas.sort(Comparator.comparingLong(SourceWatermark.Replica::watermarkMicros)
                     .reversed());
             ReplicaReport report = highestServing;
             long contactMicros = highestContactMicros;
             if (!replicas.isEmpty()) {
                 // Lag must come from the replica that gives the watermark, not from a more advanced, unreachable one.
-                int nodeId = replicas.getFirst().nodeId();
-                report = Objects.requireNonNull(reports.get(nodeId));
-                contactMicros = Objects.requireNonNull(contactMicrosByNode.get(nodeId));
+                Member member =
+                        Objects.requireNonNull(findMember(replicas.getFirst().nodeId()));
+                report = member.report;
+                contactMicros = member.contactMicros;
             }
             published = new ImmutableView.Source(
                     new SourceWatermark(
@@ -149,9 +187,9 @@ final class SourceReports {
         boolean hasSender = false;
         String error = null;
         boolean hasLeaderlessMember = false;
-        for (Map.Entry<Integer, ReplicaReport> entry : reports.entrySet()) {
-            ReplicaReport report = entry.getValue();
-            leaderNodeId = report.leaderNodeId() == entry.getKey() ? entry.getKey() : leaderNodeId;
+        for (Member member : members) {
+            ReplicaReport report = member.report;
+            leaderNodeId = report.leaderNodeId() == member.nodeId ? member.nodeId : leaderNodeId;
             if (highestServing == null || report.recoveryEpoch() >= highestServing.recoveryEpoch()) {
                 savedSequence = Math.max(savedSequence, report.savedSequence());
                 savedWatermarkMicros = Math.max(savedWatermarkMicros, report.savedWatermarkMicros());

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,10 @@ public final class WatermarkTable implements ClusterWatermarks {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
     private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
-    private final SortedMap<Integer, SourceReports> sources = new TreeMap<>();
+
+    /** In the order of their ids, which only grow. */
+    private final Map<Integer, SourceReports> sources = new LinkedHashMap<>();
+
     private final Queue<Runnable> queuedChanges = new ConcurrentLinkedQueue<>();
     private final LagAnalyzer lagAnalyzer;
     private @Nullable SourceWatermark oldestStarvedSource;
@@ -355,8 +360,10 @@ public final class WatermarkTable implements ClusterWatermarks {
             return;
         }
         NodeState state = NodeState.decode(peer.report.content(), peer.errorsBySourceId);
+        IntHashSet sourceIds = new IntHashSet(2 * state.replicas().size());
+        state.replicas().forEach(replica -> sourceIds.add(replica.sourceId()));
         for (ReplicaReport replica : peer.replicas) {
-            SourceReports source = sources.get(replica.sourceId());
+            SourceReports source = sourceIds.contains(replica.sourceId()) ? null : sources.get(replica.sourceId());
             if (source != null) {
                 source.remove(nodeId);
             }
