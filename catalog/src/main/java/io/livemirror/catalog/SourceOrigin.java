@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param excludedTables the database's tables that the mirror omits on purpose; empty below feature level 3
  * @param unpublishedByName for each table name that the connector has looked up, whether the database has such a table
  *     and does not publish it; null until the source has run at feature level 3. See {@link OmittedTables}.
+ * @param concurrentReloads by table id, the catalog version of the last RELOAD TABLE ... CONCURRENTLY that is incomplete
  */
 public record SourceOrigin(
         String connectorName,
@@ -29,12 +30,14 @@ public record SourceOrigin(
         @Nullable String ownerId,
         int generation,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> excludedTables,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Boolean> unpublishedByName) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Boolean> unpublishedByName,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> concurrentReloads) {
     public SourceOrigin {
         options = Map.copyOf(options);
         reloadCounts = Map.copyOf(reloadCounts);
         excludedTables = Set.copyOf(Objects.requireNonNullElse(excludedTables, Set.of()));
         unpublishedByName = unpublishedByName == null ? null : Map.copyOf(unpublishedByName);
+        concurrentReloads = Map.copyOf(Objects.requireNonNullElse(concurrentReloads, Map.of()));
     }
 
     public SourceOrigin(
@@ -44,29 +47,77 @@ public record SourceOrigin(
             Map<Integer, Integer> reloadCounts,
             @Nullable String ownerId,
             int generation) {
-        this(connectorName, connectionUrl, options, reloadCounts, ownerId, generation, Set.of(), null);
+        this(connectorName, connectionUrl, options, reloadCounts, ownerId, generation, Set.of(), null, Map.of());
     }
 
     public SourceOrigin withExcludedTables(Set<String> names) {
         return new SourceOrigin(
-                connectorName, connectionUrl, options, reloadCounts, ownerId, generation, names, unpublishedByName);
+                connectorName,
+                connectionUrl,
+                options,
+                reloadCounts,
+                ownerId,
+                generation,
+                names,
+                unpublishedByName,
+                concurrentReloads);
     }
 
     public SourceOrigin withUnpublishedByName(@Nullable Map<String, Boolean> lookups) {
         return new SourceOrigin(
-                connectorName, connectionUrl, options, reloadCounts, ownerId, generation, excludedTables, lookups);
+                connectorName,
+                connectionUrl,
+                options,
+                reloadCounts,
+                ownerId,
+                generation,
+                excludedTables,
+                lookups,
+                concurrentReloads);
     }
 
     public SourceOrigin withConnectionUrl(String url) {
         return new SourceOrigin(
-                connectorName, url, options, reloadCounts, ownerId, generation, excludedTables, unpublishedByName);
+                connectorName,
+                url,
+                options,
+                reloadCounts,
+                ownerId,
+                generation,
+                excludedTables,
+                unpublishedByName,
+                concurrentReloads);
     }
 
     public SourceOrigin withReload(int tableId) {
         Map<Integer, Integer> counts = new HashMap<>(reloadCounts);
         counts.merge(tableId, 1, Integer::sum);
         return new SourceOrigin(
-                connectorName, connectionUrl, options, counts, ownerId, generation, excludedTables, unpublishedByName);
+                connectorName,
+                connectionUrl,
+                options,
+                counts,
+                ownerId,
+                generation,
+                excludedTables,
+                unpublishedByName,
+                concurrentReloads);
+    }
+
+    /** A null {@code catalogVersion} removes the request. */
+    public SourceOrigin withConcurrentReload(int tableId, @Nullable Long catalogVersion) {
+        Map<Integer, Long> requests = new HashMap<>(concurrentReloads);
+        requests.compute(tableId, (_, _) -> catalogVersion);
+        return new SourceOrigin(
+                connectorName,
+                connectionUrl,
+                options,
+                reloadCounts,
+                ownerId,
+                generation,
+                excludedTables,
+                unpublishedByName,
+                requests);
     }
 
     /** Returns the origin with a new subscription, which the cluster of {@code catalog} owns. */
@@ -79,7 +130,8 @@ public record SourceOrigin(
                 catalog.identity().incarnationId(),
                 generation + 1,
                 excludedTables,
-                unpublishedByName);
+                unpublishedByName,
+                concurrentReloads);
     }
 
     /** Only PostgreSQL exports a snapshot at an exact position of its log. The other connectors' copies overlap their changes. */

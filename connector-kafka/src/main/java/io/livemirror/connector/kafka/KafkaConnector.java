@@ -6,6 +6,8 @@ import io.livemirror.connector.runtime.schema.MappingStore;
 import io.livemirror.connector.runtime.session.SourceDatabase;
 import io.livemirror.connector.spi.ConnectorFactory;
 import io.livemirror.connector.spi.ConnectorServices;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,14 @@ final class KafkaConnector extends RuntimeConnector {
         } catch (KafkaException exception) {
             throw cluster.convertFailure(exception);
         }
+    }
+
+    @Override
+    public void checkConcurrentReload() {
+        throw new LivemirrorException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "Debezium sends no changes during a snapshot, so a Kafka source cannot reload concurrently; "
+                        + TopicTables.SNAPSHOT_REMEDY);
     }
 
     @Override

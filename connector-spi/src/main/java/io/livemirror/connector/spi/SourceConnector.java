@@ -33,6 +33,9 @@ public interface SourceConnector {
     /** Checks, before ALTER SOURCE ... CONNECTION, that the database at {@code origin} continues the history. */
     void checkConnectionChange(int sourceId, SourceOrigin origin);
 
+    /** Fails if the connector cannot serve RELOAD TABLE ... CONCURRENTLY. It must not block. */
+    default void checkConcurrentReload() {}
+
     /** Returns the database's current time. FINISH waits until the source's watermark has passed it. */
     default long readClockMicros(SourceOrigin origin) {
         return Clock.SYSTEM.getWallMicros();

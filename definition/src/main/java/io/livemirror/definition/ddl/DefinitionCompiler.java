@@ -150,7 +150,7 @@ public final class DefinitionCompiler {
             case ResumeSource resume -> sources.compileResume(resume);
             case FinishSource finish -> sources.compileFinish(finish, catalog);
             case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);
-            case ReloadSourceTable reload -> SourceStatements.compileReload(reload, searchPath);
+            case ReloadSourceTable reload -> sources.compileReload(reload, searchPath);
             case CreateRole create -> RoleStatements.compileCreate(create, role);
             case DefinitionStatement.CreateResourceGroup create -> ResourceGroupStatements.compileCreate(create);
             case DefinitionStatement.AlterResourceGroup alter -> ResourceGroupStatements.compileAlter(alter);

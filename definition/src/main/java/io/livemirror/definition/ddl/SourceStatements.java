@@ -7,6 +7,7 @@ import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.HiddenColumns;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.catalog.SourceOrigin;
+import io.livemirror.catalog.TableBinding;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.TableOrigin;
 import io.livemirror.cluster.source.CatalogBarrier;
@@ -161,7 +162,8 @@ public final class SourceStatements {
                         catalog.identity().incarnationId(),
                         0,
                         excludedNames,
-                        catalog.features().hasLevel3() ? Map.of() : null);
+                        catalog.features().hasLevel3() ? Map.of() : null,
+                        Map.of());
         return new CatalogChange("CREATE SOURCE", (editor, notices) -> {
             if (editor.getCatalog().findSource(name) != null) {
                 CatalogObjects.reportDuplicate(
@@ -245,13 +247,18 @@ public final class SourceStatements {
         });
     }
 
-    static CatalogChange compileReload(ReloadSourceTable reload, SearchPath searchPath) {
+    CatalogChange compileReload(ReloadSourceTable reload, SearchPath searchPath) {
         return new CatalogChange("ALTER SOURCE", (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
             int tableId = CatalogObjects.getTable(catalog, searchPath, reload.tableName())
                     .schema()
                     .id();
             SourceDefinition source = CatalogObjects.getSource(catalog, reload.name());
+            if (reload.isConcurrent()) {
+                requestConcurrentReload(editor, getFollowedSource(catalog, reload.name()), tableId);
+                notices.accept("the reload runs in the background until system.sources.load_progress is NULL");
+                return;
+            }
             TableOrigin.Builder origin =
                     new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
             boolean wasAwaited = origin.awaitedSourceIds.remove(source.id());
@@ -259,7 +266,8 @@ public final class SourceStatements {
             if (!wasAwaited || (source.origin() != null && !source.finished())) {
                 editor.putSource(source.withOrigin(Objects.requireNonNull(
                                 getFollowedSource(catalog, reload.name()).origin())
-                        .withReload(tableId)));
+                        .withReload(tableId)
+                        .withConcurrentReload(tableId, null)));
                 notices.accept(
                         "queries that read the table from this source fail with SQLSTATE 55000 until it is loaded");
                 if (wasAwaited) {
@@ -269,6 +277,21 @@ public final class SourceStatements {
             }
             editor.putOrigin(tableId, origin.build());
         });
+    }
+
+    private void requestConcurrentReload(CatalogEditor editor, SourceDefinition source, int tableId) {
+        Catalog catalog = editor.getCatalog();
+        TableStatements.requireLevel3(catalog, "RELOAD TABLE ... CONCURRENTLY");
+        SourceOrigin origin = Objects.requireNonNull(source.origin());
+        getConnector(origin).checkConcurrentReload();
+        TableBinding binding = catalog.bindings().getOrigin(tableId).findBinding(source.id());
+        if (binding == null || binding.problem() != null) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "source \"%s\" does not follow this table now, so it has no copy to keep; omit CONCURRENTLY"
+                            .formatted(source.name()));
+        }
+        editor.putSource(source.withOrigin(origin.withConcurrentReload(tableId, catalog.version())));
     }
 
     private static SourceDefinition getFollowedSource(Catalog catalog, String name) {

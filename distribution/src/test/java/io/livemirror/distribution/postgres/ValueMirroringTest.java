@@ -75,6 +75,31 @@ class ValueMirroringTest extends MirrorTestBase {
     }
 
     @Test
+    void concurrentReloadRepairsLargeValuesThatUpdatesOmit() throws Exception {
+        shard.execute("""
+   CREATE TABLE doc (id numeric PRIMARY KEY, body text, n int); ALTER TABLE doc ALTER body SET STORAGE EXTERNAL;
+   INSERT INTO doc SELECT i + 0.50, repeat('a', 9000), 0 FROM generate_series(1, 50) i""");
+        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 100)");
+        assertEqualAfterLoad(shard, DOCUMENT_QUERY);
+        shard.execute("""
+   UPDATE pg_class SET relrewrite = 1 WHERE oid = 'doc'::regclass;
+   UPDATE doc SET body = repeat('b', 9000) WHERE id < 10; DELETE FROM doc WHERE id > 40; INSERT INTO doc VALUES (99, 'new', 0);
+   UPDATE pg_class SET relrewrite = 0 WHERE oid = 'doc'::regclass""");
+        assertThat(queryMirror(shard, DOCUMENT_QUERY))
+                .as("decoding skips a table with relrewrite")
+                .hasSize(50);
+
+        cluster.execute("ALTER SOURCE " + shard.name() + " RELOAD TABLE doc CONCURRENTLY");
+        for (int count = 0; queryMirror(shard, DOCUMENT_QUERY).size() == 50; count++) {
+            shard.execute("UPDATE doc SET n = n + 1 WHERE id < 5");
+            assertThat(count).as(queryStatus(shard, "load_progress")).isLessThan(2000);
+        }
+        assertEqualNow(shard, DOCUMENT_QUERY);
+        waitUntil(() -> assertThat(queryStatus(shard, "load_progress IS NULL, anomaly_count"))
+                .isEqualTo("t|0"));
+    }
+
+    @Test
     void schemasFiltersAndPartitionsStayApart() throws Exception {
         shard.execute("""
                 CREATE SCHEMA "East"; CREATE TABLE item (id int PRIMARY KEY, secret text); CREATE TABLE "East".item (id int PRIMARY KEY);

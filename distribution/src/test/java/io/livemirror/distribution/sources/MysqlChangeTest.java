@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.distribution.fixture.TestMysql;
 import io.livemirror.distribution.fixture.TestPostgres;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
@@ -152,6 +153,24 @@ class MysqlChangeTest extends SourceTestBase {
         waitUntil(() -> assertEqualAfterLoad(shard, "SELECT id, is_open, code FROM item"));
         shard.execute("ALTER TABLE item ADD CHECK (amount > 0); OPTIMIZE TABLE item");
         assertThat(queryMirror("SELECT code FROM item")).hasSize(ROW_COUNT);
+    }
+
+    @Test
+    void concurrentReloadRepairsAllRowsAtOnceAndKeepsTheTableReadable() throws Exception {
+        String query = "SELECT count(*), sum(amount) FROM item";
+        List<String> oldAnswer = shard.queryRows(query);
+        shard.execute(
+                "SET sql_log_bin = 0; DELETE FROM item WHERE id > 190; UPDATE item SET amount = 0 WHERE id > 100; INSERT INTO item (id, amount) VALUES (900, 1)");
+        cluster.execute("ALTER SOURCE " + shard.name() + " RELOAD TABLE item CONCURRENTLY");
+        List<List<String>> answers = new ArrayList<>();
+        for (int id = 1; answers.isEmpty() || answers.getLast().equals(oldAnswer); id = id % 99 + 1) {
+            shard.execute("UPDATE item SET amount = amount + if(id = 100, 1, -1) WHERE id IN (100, %d)".formatted(id));
+            answers.add(queryMirror(query));
+            assertThat(answers).as(queryStatus(shard, "load_progress")).hasSizeLessThan(2000);
+        }
+        assertThat(answers.getLast()).isEqualTo(shard.queryRows(query));
+        assertThat(queryMirror("TABLE item")).containsExactlyInAnyOrderElementsOf(shard.queryRows("TABLE item"));
+        waitUntil(() -> assertThat(queryStatus(shard, "load_progress IS NULL")).isEqualTo("t"));
     }
 
     @Test

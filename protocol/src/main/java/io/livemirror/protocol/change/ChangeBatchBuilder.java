@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one source's transactions as batches. It emits a batch when it is full, at a heartbeat, at a jump in the
@@ -18,6 +19,15 @@ public class ChangeBatchBuilder {
     @FunctionalInterface
     public interface BatchConsumer {
         void acceptBatch(BatchHeader header, byte[] encodedBatch);
+    }
+
+    /** Observes the changes that are added. */
+    public interface ChangeListener {
+        /** {@code oldKey} is null for an insert, and {@code newRow} for a delete. */
+        void onRowChange(TableSchema table, @Nullable ChangeRow oldKey, @Nullable ChangeRow newRow);
+
+        /** A truncation, or the start or the end of a load. */
+        void onTableOperation(TableSchema table);
     }
 
     /** The largest row, with 8 bytes of overhead per column. */
@@ -37,6 +47,7 @@ public class ChangeBatchBuilder {
     private BatchOutput output = new BatchOutput();
     private ColumnEncoder encoder = new ColumnEncoder(output);
     private long bufferBytes;
+    private @Nullable ChangeListener listener;
     private long[] commitTimestamps = new long[64];
     private int transactionCount;
     private long firstSequence;
@@ -79,6 +90,10 @@ public class ChangeBatchBuilder {
         }
     }
 
+    public final void setListener(@Nullable ChangeListener listener) {
+        this.listener = listener;
+    }
+
     public final boolean isInTransaction() {
         return isInTransaction;
     }
@@ -106,6 +121,8 @@ public class ChangeBatchBuilder {
         TableBuffer table = prepareTable(row.getSchema());
         if (!finishChange(table, table.appendInsert(row, transactionCount - 1))) {
             insert(row);
+        } else if (listener != null) {
+            listener.onRowChange(row.getSchema(), null, row);
         }
     }
 
@@ -124,6 +141,8 @@ public class ChangeBatchBuilder {
         boolean mayOmitKeyColumns = featureLevelSupplier.getAsInt() >= ChangeBatchCodec.OMITTED_KEYS_FEATURE_LEVEL;
         if (!finishChange(table, table.appendUpdate(key, row, mayOmitKeyColumns, transactionCount - 1))) {
             update(key, row);
+        } else if (listener != null) {
+            listener.onRowChange(row.getSchema(), key, row);
         }
     }
 
@@ -131,6 +150,8 @@ public class ChangeBatchBuilder {
         TableBuffer table = prepareTable(key.getSchema());
         if (!finishChange(table, table.appendDelete(key, transactionCount - 1))) {
             delete(key);
+        } else if (listener != null) {
+            listener.onRowChange(key.getSchema(), key, null);
         }
     }
 
@@ -233,6 +254,9 @@ public class ChangeBatchBuilder {
     private void appendOperation(TableSchema schema, byte operation) {
         TableBuffer table = prepareTable(schema);
         finishChange(table, table.appendOperation(operation, transactionCount - 1));
+        if (listener != null) {
+            listener.onTableOperation(schema);
+        }
     }
 
     private TableBuffer prepareTable(TableSchema schema) {

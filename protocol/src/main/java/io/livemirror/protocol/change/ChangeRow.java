@@ -7,6 +7,7 @@ import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -67,6 +68,10 @@ public final class ChangeRow {
     /** Returns the value that {@link #setLong} has set. */
     public long getLong(int columnIndex) {
         return values[columnIndex];
+    }
+
+    public void setOmitted(int columnIndex) {
+        states[columnIndex] = OMITTED;
     }
 
     public void setNull(int columnIndex) {
@@ -135,6 +140,38 @@ public final class ChangeRow {
             }
         }
         return key.toByteArray();
+    }
+
+    /** Returns all columns in a form that only {@link #decodeColumns} reads, with the same schema. */
+    public byte[] encodeColumns() {
+        int byteCount = states.length;
+        for (int index = 0; index < states.length; index++) {
+            if (states[index] == PRESENT) {
+                byteCount += isLongColumn[index] ? Long.BYTES : Integer.BYTES + (int) values[index];
+            }
+        }
+        ByteBuffer buffer = ByteBuffer.allocate(byteCount).put(states);
+        for (int index = 0; index < states.length; index++) {
+            if (states[index] == PRESENT && isLongColumn[index]) {
+                buffer.putLong(values[index]);
+            } else if (states[index] == PRESENT) {
+                buffer.putInt((int) values[index]).put(arrays[index], starts[index], (int) values[index]);
+            }
+        }
+        return buffer.array();
+    }
+
+    public void decodeColumns(byte[] encoded) {
+        ByteBuffer buffer = ByteBuffer.wrap(encoded).get(states);
+        for (int index = 0; index < states.length; index++) {
+            if (states[index] == PRESENT && isLongColumn[index]) {
+                values[index] = buffer.getLong();
+            } else if (states[index] == PRESENT) {
+                int length = buffer.getInt();
+                setBytes(index, encoded, buffer.position(), length);
+                buffer.position(buffer.position() + length);
+            }
+        }
     }
 
     /** Takes a column's value, or its null or omitted state, from {@code other}. */

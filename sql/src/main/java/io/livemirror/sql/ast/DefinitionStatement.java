@@ -134,7 +134,8 @@ public sealed interface DefinitionStatement extends Statement {
 
     record SetSourceOptions(String name, Map<String, String> options) implements DefinitionStatement {}
 
-    record ReloadSourceTable(String name, QualifiedName tableName) implements DefinitionStatement {}
+    record ReloadSourceTable(String name, QualifiedName tableName, boolean isConcurrent)
+            implements DefinitionStatement {}
 
     /**
      * CREATE VIEW.

@@ -282,7 +282,7 @@ final class DefinitionParser {
         }
         tokens.expect("reload");
         return tokens.accept("table")
-                ? new ReloadSourceTable(name, tokens.readQualifiedName())
+                ? new ReloadSourceTable(name, tokens.readQualifiedName(), tokens.accept("concurrently"))
                 : new ReloadSource(name);
     }
 

@@ -82,6 +82,13 @@ public final class FollowedTable {
         return isLoading() || mapping.isLoaded();
     }
 
+    boolean canReloadConcurrently() {
+        return schema != null
+                && mapping.isLoaded()
+                && mapping.purges().isEmpty()
+                && mapping.removedRanges().isEmpty();
+    }
+
     boolean canStartLoad() {
         return schema != null
                 && !mapping.isLoaded()

@@ -619,7 +619,7 @@ public final class FollowedTables {
     }
 
     /** Returns an upper bound of the timestamp that the log gives the open transaction, or one that begins now. */
-    private long getNextMicros() {
+    long getNextMicros() {
         return Math.max(latestMicros, heartbeatMicros + 1);
     }
 

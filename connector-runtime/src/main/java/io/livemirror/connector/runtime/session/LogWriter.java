@@ -98,6 +98,10 @@ public final class LogWriter implements IngestListener, AutoCloseable {
         batchGuard = guard;
     }
 
+    void setChangeListener(ChangeBatchBuilder.@Nullable ChangeListener listener) {
+        builder.setListener(listener);
+    }
+
     /** Returns the position after the last commit or heartbeat. */
     public SenderPosition getPosition() {
         return position;

@@ -86,6 +86,18 @@ public final class MirrorReader {
         return !batches.isEmpty();
     }
 
+    long countRows(TableSchema table, String sourceName, long minMicros) {
+        long[] count = new long[1];
+        readRows(
+                table,
+                sourceName,
+                "count(*)",
+                "",
+                minMicros,
+                (_, batch) -> count[0] = ((LongVector) batch.columns()[0]).values()[0]);
+        return count[0];
+    }
+
     /** Returns whether the column is not NULL in one of the source's rows. */
     public boolean hasValues(TableSchema table, String sourceName, int columnId) {
         List<Batch> batches = new ArrayList<>();

@@ -66,8 +66,12 @@ public final class SessionScope implements AutoCloseable {
         }
     }
 
+    boolean isActive() {
+        return ended.getCount() > 0;
+    }
+
     public void requireActive() {
-        if (ended.getCount() == 0) {
+        if (!isActive()) {
             throw new CancellationException("the scope has ended");
         }
     }

@@ -25,6 +25,7 @@ final class SourceSession {
     private final ConnectorContext context;
     private final SessionScope scope = new SessionScope();
     private final DatabaseSession database;
+    private final ConcurrentReloadRunner reloads;
     private volatile boolean isLeading;
     private volatile boolean hasProgressed;
     private volatile @Nullable FollowedTables tables;
@@ -34,6 +35,7 @@ final class SourceSession {
     SourceSession(ConnectorContext context) {
         this.context = context;
         database = context.database().createSession(context, scope);
+        reloads = new ConcurrentReloadRunner(context, scope);
     }
 
     /** Blocks until the session ends. Returns its failure, or null if it was stopped or this node does not lead. */
@@ -87,6 +89,8 @@ final class SourceSession {
             }
         } else if (currentLoad != null) {
             progress = "%s; %d tables remain".formatted(currentLoad.describeProgress(), current.getUnloadedCount());
+        } else {
+            progress = reloads.describeProgress();
         }
         return new ConnectorStatus(
                 context.sourceId(),
@@ -122,6 +126,7 @@ final class SourceSession {
         scope.startThread(context.formatThreadName("ranges"), new RangeDeleter(context, followed, scope)::deleteRanges);
         if (stream instanceof LoadingStream loading) {
             scope.startThread(context.formatThreadName("loads"), () -> loadTables(followed, loading));
+            scope.startThread(context.formatThreadName("reloads"), () -> reloads.serveRequests(followed, loading));
         }
         stream.applyChanges();
     }

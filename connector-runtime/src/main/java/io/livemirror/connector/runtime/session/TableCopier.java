@@ -4,7 +4,6 @@ import io.livemirror.connector.runtime.read.RowDecoder;
 import io.livemirror.connector.runtime.read.SplitReader;
 import io.livemirror.connector.runtime.read.TableReader;
 import io.livemirror.core.schema.TableSchema;
-import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -21,51 +20,36 @@ final class TableCopier {
     private static final int MAX_TRANSACTION_BYTES = 256 << 10;
     private static final long POLL_MILLIS = 20;
 
-    /** Runs an action as one transaction of the log. */
+    /** Receives the copied rows, on several threads. They are valid only during the call. */
     @FunctionalInterface
-    interface TransactionRunner {
-        void runTransaction(FollowedTables.LockedAction action) throws IOException, SQLException;
+    interface RowSink {
+        void acceptRows(List<ChangeRow> rows) throws IOException, SQLException;
     }
 
     private final ConnectorContext context;
     private final TableSchema schema;
     private final SessionScope scope;
-    private final LogWriter log;
-    private final TransactionRunner transactions;
+    private final RowSink sink;
     private final AtomicLong nextSplitIndex = new AtomicLong();
-    private final AtomicLong finishedSplitCount = new AtomicLong();
+    private volatile ProgressMeter meter = new ProgressMeter(0);
     private final AtomicLong copiedRowCount = new AtomicLong();
     private volatile long splitCount;
     private volatile long startNanos;
 
-    TableCopier(
-            ConnectorContext context,
-            TableSchema schema,
-            SessionScope scope,
-            LogWriter log,
-            TransactionRunner transactions) {
+    TableCopier(ConnectorContext context, TableSchema schema, SessionScope scope, RowSink sink) {
         this.context = context;
         this.schema = schema;
         this.scope = scope;
-        this.log = log;
-        this.transactions = transactions;
+        this.sink = sink;
     }
 
     String describeProgress() {
-        long finishedCount = finishedSplitCount.get();
-        if (splitCount == 0) {
-            return "";
-        }
-        String estimate = finishedCount == 0
-                ? ""
-                : ", about %.0f s left"
-                        .formatted(
-                                (System.nanoTime() - startNanos) / 1e9 * (splitCount - finishedCount) / finishedCount);
-        return ", %d rows, %d%%%s".formatted(copiedRowCount.get(), 100 * finishedCount / splitCount, estimate);
+        return splitCount == 0 ? "" : ", %d rows%s".formatted(copiedRowCount.get(), meter.describeProgress());
     }
 
     void copyRows(TableReader reader) throws SQLException, IOException, InterruptedException {
         splitCount = reader.planSplits();
+        meter = new ProgressMeter(splitCount);
         int helperCount = (int) Math.min(context.options().loadConnectionCount(), splitCount) - 1;
         CountDownLatch runningHelpers = new CountDownLatch(helperCount);
         startNanos = System.nanoTime();
@@ -91,16 +75,12 @@ final class TableCopier {
                 index = nextSplitIndex.getAndIncrement()) {
             reader.readSplit(index, buffer);
             buffer.flushRows();
-            finishedSplitCount.incrementAndGet();
+            meter.addCompleted(1);
         }
     }
 
     private void insertRows(List<ChangeRow> rows) throws SQLException, IOException, InterruptedException {
-        log.waitForLoadCapacity();
-        transactions.runTransaction(() -> {
-            ChangeBatchBuilder transaction = log.getTransaction();
-            rows.forEach(transaction::insert);
-        });
+        sink.acceptRows(rows);
         long rowCount = copiedRowCount.addAndGet(rows.size());
         scope.sleepNanos(startNanos + context.options().computeLoadNanos(rowCount) - System.nanoTime());
     }

@@ -75,7 +75,10 @@ final class TableLoad {
                         && context.hasFeatureLevel2());
         schema = Objects.requireNonNull(table.schema);
         spool = new ChangeSpool(context.spoolDirectory());
-        copier = new TableCopier(context, schema, scope, tables.log, this::runLocked);
+        copier = new TableCopier(context, schema, scope, rows -> {
+            tables.log.waitForLoadCapacity();
+            runLocked(() -> rows.forEach(tables.log.getTransaction()::insert));
+        });
     }
 
     String describeProgress() {

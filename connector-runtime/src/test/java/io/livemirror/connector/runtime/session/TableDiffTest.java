@@ -1,0 +1,159 @@
+package io.livemirror.connector.runtime.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.DataType;
+import io.livemirror.protocol.change.ChangeBatchBuilder;
+import io.livemirror.protocol.change.ChangeRow;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Repairs a mirror with random differences, while random changes arrive before, between and after the two readings. */
+class TableDiffTest implements ChangeBatchBuilder.ChangeListener {
+    private static final int KEY_COUNT = 40;
+    private static final TableSchema SCHEMA = new TableSchema(
+            1,
+            1,
+            "public",
+            "item",
+            IntStream.rangeClosed(1, 3)
+                    .mapToObj(id -> new ColumnSchema(id, "c" + id, DataType.BIGINT, false, null))
+                    .toList(),
+            List.of(1));
+
+    @TempDir
+    Path directory;
+
+    private final Map<Long, List<Long>> source = new TreeMap<>();
+    private final Map<Long, List<Long>> mirror = new TreeMap<>();
+
+    @Test
+    void repairsMakeTheMirrorEqual() throws IOException {
+        int completeCount = 0;
+        for (int seed = 0; seed < 1000; seed++) {
+            boolean hasMoves = seed % 2 == 0;
+            boolean isComplete = repairMirror(new Random(seed), hasMoves);
+            assertThat(isComplete || hasMoves).as("seed=%d", seed).isTrue();
+            if (isComplete) {
+                assertThat(mirror).as("seed=%d", seed).isEqualTo(source);
+                completeCount++;
+            }
+        }
+        assertThat(completeCount).isBetween(600, 999);
+    }
+
+    @Test
+    void spoolReturnsEntriesOfSeveralBlocksOnce() throws IOException {
+        try (PartitionedSpool spool = new PartitionedSpool(directory, 4096)) {
+            for (int index = 0; index < 100; index++) {
+                spool.addEntry(new byte[] {(byte) (index % 3)}, (byte) index, new byte[10 * index]);
+            }
+            List<Integer> indexes = new ArrayList<>();
+            for (int count = 0; count < 2 * 4096; count++) {
+                spool.drainPartition(count % 4096, (key, index, value) -> {
+                    assertThat(key).containsExactly(index % 3);
+                    assertThat(value).hasSize(10 * index);
+                    indexes.add((int) index);
+                });
+            }
+            assertThat(indexes).hasSize(100).doesNotHaveDuplicates();
+        }
+    }
+
+    @Override
+    public void onRowChange(TableSchema table, @Nullable ChangeRow oldKey, @Nullable ChangeRow newRow) {
+        applyChange(mirror, oldKey, newRow);
+    }
+
+    @Override
+    public void onTableOperation(TableSchema table) {
+        throw new AssertionError("a repair changes single rows");
+    }
+
+    private boolean repairMirror(Random random, boolean hasMoves) throws IOException {
+        source.clear();
+        mirror.clear();
+        for (long key = 0; key < KEY_COUNT; key++) {
+            for (Map<Long, List<Long>> table : List.of(source, mirror)) {
+                if (random.nextInt(4) > 0) {
+                    table.put(key, List.of(random.nextLong(2), random.nextLong(2)));
+                }
+            }
+        }
+        try (TableDiff diff = new TableDiff(SCHEMA, List.of(1, 2, 3), 0, directory)) {
+            streamChanges(diff, random, hasMoves);
+            for (Map.Entry<Long, List<Long>> row : mirror.entrySet()) {
+                diff.addMirroredRow(createRow(row.getKey(), row.getValue()));
+            }
+            streamChanges(diff, random, hasMoves);
+            for (Map.Entry<Long, List<Long>> row : source.entrySet()) {
+                diff.addSourceRow(createRow(row.getKey(), row.getValue()));
+            }
+            streamChanges(diff, random, hasMoves);
+            for (int partition = 0; partition < diff.partitionCount; partition++) {
+                diff.computeRepairs(partition);
+            }
+            streamChanges(diff, random, hasMoves);
+            ChangeBatchBuilder batch = new ChangeBatchBuilder(0, (_, _) -> {});
+            batch.setListener(this);
+            batch.beginTransaction(1, 1);
+            for (int partition = 0; partition < diff.partitionCount; partition++) {
+                diff.applyRepairs(partition, batch);
+            }
+            return !diff.isIncomplete();
+        }
+    }
+
+    private void streamChanges(TableDiff diff, Random random, boolean hasMoves) throws IOException {
+        for (int count = random.nextInt(15); count > 0; count--) {
+            long key = random.nextLong(KEY_COUNT);
+            long otherKey = random.nextLong(KEY_COUNT);
+            long newKey = source.containsKey(otherKey) ? key : otherKey;
+            ChangeRow oldKey = source.containsKey(key) ? createRow(key, List.of()) : null;
+            // An update that omits a column of a missing row would fail the mirrored table.
+            boolean omitsColumn =
+                    oldKey != null && mirror.containsKey(key) && (hasMoves || newKey == key) && random.nextBoolean();
+            ChangeRow newRow = oldKey != null && random.nextInt(4) == 0
+                    ? null
+                    : createRow(
+                            newKey,
+                            random.longs(omitsColumn ? 1 : 2, 0, 3).boxed().toList());
+            applyChange(source, oldKey, newRow);
+            applyChange(mirror, oldKey, newRow);
+            diff.addChange(oldKey, newRow);
+        }
+    }
+
+    private static void applyChange(
+            Map<Long, List<Long>> table, @Nullable ChangeRow oldKey, @Nullable ChangeRow newRow) {
+        List<Long> oldValues = oldKey == null ? null : table.remove(oldKey.getLong(0));
+        if (newRow != null) {
+            table.put(
+                    newRow.getLong(0),
+                    IntStream.of(1, 2)
+                            .mapToObj(index -> newRow.isOmitted(index)
+                                    ? Objects.requireNonNull(oldValues).get(index - 1)
+                                    : newRow.getLong(index))
+                            .toList());
+        }
+    }
+
+    private static ChangeRow createRow(long key, List<Long> values) {
+        ChangeRow row = new ChangeRow(SCHEMA);
+        row.setLong(0, key);
+        IntStream.range(0, values.size()).forEach(index -> row.setLong(index + 1, values.get(index)));
+        return row;
+    }
+}
