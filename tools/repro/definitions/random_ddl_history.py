@@ -6,18 +6,17 @@ creates a third, so a repetition undoes the swap.
 """
 
 import argparse
-import http.client
 import random
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from cluster import require, run_main
-from fault_cluster import S3RequestHandler, create_fault_cluster
+from fault_cluster import create_fault_cluster
 from pgwire import SqlError
+from put_faults import install_put_faults
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--seed", type=int, default=1)
@@ -25,45 +24,12 @@ parser.add_argument("--seconds", type=int, default=60)
 OPTIONS = parser.parse_args()
 FAULTS = random.Random(OPTIONS.seed)
 SWAP = "ALTER TABLE blue RENAME TO spare; ALTER TABLE green RENAME TO blue; ALTER TABLE spare RENAME TO green"
-has_faults = threading.Event()
-
-
-class FaultyPutHandler(S3RequestHandler):
-    def do_PUT(self) -> None:
-        if not (has_faults.is_set() and "/catalog/" in self.path and "If-None-Match" in self.headers and FAULTS.random() < 0.6):
-            return self.forward_request()
-        request = ("PUT", self.path, self.rfile.read(int(self.headers["Content-Length"])),
-                   {name: value for name, value in self.headers.items() if name.lower() != "expect"})
-
-        def apply_put() -> http.client.HTTPResponse:
-            connection = http.client.HTTPConnection("127.0.0.1", self.server.target_port, timeout=30)
-            connection.request(*request)
-            return connection.getresponse()
-
-        fault = FAULTS.choice(("lost", "lost", "delayed", "failed"))
-        if fault != "lost":
-            response = apply_put()
-            status, content = (500, b"<Error><Code>InternalError</Code></Error>") if fault == "failed" else (response.status, response.read())
-            time.sleep(FAULTS.choice((0.5, 2)))
-            self.send_response_only(status)
-            self.send_header("Content-Length", str(len(content)))
-            self.end_headers()
-            self.wfile.write(content)
-            return
-        put = threading.Timer(FAULTS.choice((0, 0, 1.5)), apply_put)
-        put.start()
-        time.sleep(FAULTS.choice((0.05, 0.5)))
-        if FAULTS.random() < 0.4:
-            self.server.fault = "unavailable"
-            threading.Timer(1.2, setattr, (self.server, "fault", None)).start()
-        self.close_connection = True
 
 
 def main() -> tuple[bool, str]:
     with create_fault_cluster(OPTIONS.seed) as cluster:
         cluster.enable_s3()
-        for proxy in cluster.s3_proxies.values():
-            proxy.RequestHandlerClass = FaultyPutHandler
+        has_faults = install_put_faults(cluster, FAULTS)
         sources = cluster.start_cluster(source_count=2)
         cluster.execute_sql(1, "CREATE TABLE blue (even int PRIMARY KEY)", "CREATE TABLE green (odd int PRIMARY KEY)")
         for source in sources:

@@ -1,6 +1,10 @@
 #!/usr/bin/env python3
-"""Checks concurrent transfers and inserts in writable tables, from all nodes, while nodes are paused and killed."""
+"""Checks concurrent transfers and inserts in writable tables, from all nodes, while nodes are paused and killed.
 
+With --s3, the store also loses responses and applies puts late, while VACUUM FULL deletes replaced files.
+"""
+
+import argparse
 import itertools
 import random
 import signal
@@ -11,8 +15,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
-from cluster import require, run_main, start_cluster
+from cluster import require, run_main
+from fault_cluster import SQL_OFFSET, create_fault_cluster, start_thread
 from pgwire import Connection, SqlError
+from put_faults import install_put_faults
 
 committed_tags: set[str] = set()
 refused_tags: set[str] = set()
@@ -48,28 +54,55 @@ def run_writer(writer_index: int, ports: list[int]) -> None:
             time.sleep(0.1)
 
 
-def main() -> tuple[bool, str]:
-    with start_cluster() as cluster, ThreadPoolExecutor(6) as executor:
-        cluster.execute("CREATE SCHEMA w AUTHORIZATION livemirror", "CREATE TABLE w.account AS SELECT generate_series(0, 49) AS id, 0 AS balance",
-                        "CREATE TABLE w.transfer (tag text, from_id int, to_id int)", "CREATE TABLE w.event (tag text)")
-        writers = [executor.submit(run_writer, index, [node["sql_port"] for node in cluster.nodes]) for index in range(6)]
+def vacuum_repeatedly(ports: list[int]) -> None:
+    for port in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.cycle(ports)):
         try:
-            for round_index, killed_indexes in enumerate(([0], [1], [2], [0, 1, 2])):
-                paused_pid = cluster.nodes[(round_index + 1) % 3]["pid"]
+            with Connection(port, "-c statement_timeout=6s") as connection:
+                connection.execute("VACUUM FULL w.account, w.transfer, w.event")
+        except (OSError, SqlError):
+            time.sleep(0.1)
+
+
+def main() -> tuple[bool, str]:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--s3", action="store_true")
+    uses_s3 = parser.parse_args().s3
+    with create_fault_cluster() as cluster, ThreadPoolExecutor(6) as executor:
+        if uses_s3:
+            cluster.enable_s3(4)
+        has_put_faults = install_put_faults(cluster, random.Random(1))
+        cluster.start_cluster(source_count=0)
+        cluster.execute_sql(1, "CREATE SCHEMA w AUTHORIZATION livemirror", "CREATE TABLE w.account AS SELECT generate_series(0, 49) AS id, 0 AS balance",
+                            "CREATE TABLE w.transfer (tag text, from_id int, to_id int)", "CREATE TABLE w.event (tag text)")
+        ports = [cluster.get_port(node_id, SQL_OFFSET) for node_id in cluster.processes]
+        writers = [executor.submit(run_writer, index, ports) for index in range(6)]
+        if uses_s3:
+            start_thread(vacuum_repeatedly, ports)
+        try:
+            for round_index, killed_ids in enumerate(([1], [2], [3], [1, 2, 3])):
+                paused_process = cluster.processes[(round_index + 1) % 3 + 1]
                 time.sleep(3)
-                cluster.send_signal(paused_pid, signal.SIGSTOP)
+                has_put_faults.set()
+                paused_process.send_signal(signal.SIGSTOP)
                 time.sleep(6)
-                cluster.send_signal(paused_pid, signal.SIGCONT)
+                paused_process.send_signal(signal.SIGCONT)
                 time.sleep(1)
-                cluster.kill_nodes([cluster.nodes[index]["pid"] for index in killed_indexes])
-                cluster.start()
+                cluster.kill_nodes(*killed_ids)
+                has_put_faults.clear()
+                cluster.start_nodes(*killed_ids)
+                cluster.wait_for_sql(*killed_ids)
             time.sleep(5)
         finally:
             stop_event.set()
         for writer in writers:
             writer.result()
-        with cluster.connect() as connection:
-            check_tables(connection)
+        if uses_s3:
+            # A node's cache could hide a file that the store has lost.
+            cluster.start_nodes(4)
+            cluster.wait_until_ready(4)
+        for node_id in cluster.processes:
+            with cluster.open_connection(node_id) as connection:
+                check_tables(connection)
     return len(committed_tags) >= 100, f"committed={len(committed_tags)} refused={len(refused_tags)}"
 
 

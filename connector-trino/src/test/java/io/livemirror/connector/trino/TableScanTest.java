@@ -220,6 +220,34 @@ class TableScanTest {
                 .hasMessageContaining("permission denied");
     }
 
+    @Test
+    void groupsAndRowPoliciesApplyAndWritableTablesAreRefused() throws Exception {
+        mirror.executeNative("CREATE ROLE team; CREATE USER member IN ROLE team; CREATE TABLE saved AS SELECT 3 AS id; GRANT SELECT ON item, saved TO team");
+        Session session = TestTrino.createCatalog(
+                "policed",
+                Map.of("livemirror.servers", mirror.endpoints.sqlAddresses().getFirst(), "livemirror.user", "member"));
+        try {
+            for (String line : """
+                    SELECT 1 -> 3|6
+                    ALTER TABLE item ENABLE ROW LEVEL SECURITY -> 0|null
+                    CREATE POLICY odd ON item TO team USING (id % 2 = 1) -> 2|4
+                    CREATE POLICY own ON item AS RESTRICTIVE USING (id = length(current_user) / 2) -> 1|3
+                    """.lines().toList()) {
+                String[] parts = line.split(" -> ", 2);
+                mirror.executeNative(parts[0]);
+                for (String input : List.of("item", "item WHERE id IN (1, 2, 3)", "(SELECT id FROM item LIMIT 3)")) {
+                    assertThat(TestTrino.queryRows(session, "SELECT count(*), sum(id) FROM " + input)).as("%s: %s", line, input).containsExactly(parts[1]);
+                }
+            }
+            mirror.executeNative("ALTER POLICY own ON item USING (id IN (TABLE saved))");
+            for (String name : List.of("saved", "item")) {
+                assertThatThrownBy(() -> TestTrino.queryRows(session, "SELECT id FROM " + name)).hasMessageContaining("reading a writable table");
+            }
+        } finally {
+            mirror.executeNative("ALTER TABLE item DISABLE ROW LEVEL SECURITY; DROP TABLE saved CASCADE");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             DROP TABLE volatile_item; CREATE TABLE volatile_item (id integer PRIMARY KEY, size integer) | the relation was replaced

@@ -61,7 +61,7 @@ class ClientCompatibilityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"describe.psql", "copy.psql", "transactions.psql", "dashboard.psql"})
+    @ValueSource(strings = {"describe.psql", "copy.psql", "upload.psql", "transactions.psql", "dashboard.psql"})
     void psqlPrintsTheSame(String scriptName) throws Exception {
         Path psql = TestTools.findProgram("postgresql", "psql");
         String script = Files.readString(findResource(scriptName));

@@ -85,6 +85,21 @@ def print_frames(engine):
         print(frame.dtypes.to_dict(), frame.to_csv(index=False))
 
 
+def print_uploads(engine):
+    frame = pandas.DataFrame({"hub_id": [1, 2, 3], "Share": [0.5, None, 2.25], "note": ["ü", None, "it's"], "is_open": [True, False, True],
+                              "opened_at": pandas.to_datetime(["2027-01-06 10:00", None, "1969-12-31 23:59"], utc=True)})
+    with engine.connect() as connection:
+        connection.exec_driver_sql("CREATE ROLE modeler; CREATE SCHEMA AUTHORIZATION modeler; SET ROLE modeler")
+        connection.commit()
+        for options in ({}, {"if_exists": "append", "method": "multi"}, {"if_exists": "replace", "index": False, "chunksize": 2}):
+            frame.to_sql("upload", connection, schema="modeler", **options)
+            connection.commit()
+            saved_frame = pandas.read_sql_table("upload", connection, schema="modeler")
+            print(saved_frame.dtypes.to_dict(), saved_frame.sort_values("hub_id").to_csv(index=False))
+        connection.exec_driver_sql("RESET ROLE; DROP SCHEMA modeler CASCADE; DROP ROLE modeler")
+        connection.commit()
+
+
 with psycopg.connect(URL) as session:
     print_values(session)
     print_streams(session)
@@ -92,3 +107,4 @@ with psycopg.connect(URL) as session:
 sql_engine = sqlalchemy.create_engine(URL.replace("postgresql:", "postgresql+psycopg:"))
 print_reflection(sql_engine)
 print_frames(sql_engine)
+print_uploads(sql_engine)
