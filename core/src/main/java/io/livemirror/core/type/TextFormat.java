@@ -1,5 +1,6 @@
 package io.livemirror.core.type;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;
@@ -122,7 +123,7 @@ public final class TextFormat {
             case JSONPATH -> throw LivemirrorException.createUnsupported("the output of a jsonpath value");
             case MONEY -> MoneyFormat.fromType(type).formatAmount((Money) value);
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> ((ObjectIdentifier) value).name();
-            case ARRAY ->
+            case ARRAY -> type.details() instanceof SmallintVector ? SmallintVector.formatValue((List<?>) value) :
                 ArrayText.format(
                         Values.mapElements(value, element -> formatObject(type.getElementType(), element, zone)));
             default -> value.toString();

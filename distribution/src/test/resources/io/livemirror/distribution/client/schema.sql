@@ -5,6 +5,7 @@ CREATE TABLE parcel (
     price double precision, shelf smallint, due date, cutoff time, packed_at timestamp(3), updated_at timestamptz,
     transit interval, token uuid, label bytea, raw json, details jsonb, total numeric);
 CREATE TABLE sales."Order Line" (order_id integer, "Line" smallint, amount numeric(10,2), PRIMARY KEY (order_id, "Line"));
+CREATE INDEX ON parcel (status, due);
 CREATE VIEW stuck_parcel AS SELECT parcel_id, weight_kg FROM parcel WHERE status = 'stuck';
 CREATE USER analyst;
 GRANT SELECT (parcel_id, status) ON parcel TO analyst;

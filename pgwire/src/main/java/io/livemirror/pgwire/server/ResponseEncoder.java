@@ -1,5 +1,6 @@
 package io.livemirror.pgwire.server;
 
+import io.livemirror.core.type.SmallintVector;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.libc.ThreadPriority;
 import io.livemirror.core.type.DataType;
@@ -128,7 +129,8 @@ final class ResponseEncoder implements ResultReceiver {
             message.putInt(0); // The OID of the column's table, and its number there, are not tracked.
             message.putShort(0);
             // A client that knows an opaque type could ask for its binary format, so the result is declared as text.
-            message.putInt((column.type().kind() == TypeKind.OPAQUE ? DataType.TEXT : column.type()).getOid());
+            DataType type = column.type().kind() == TypeKind.OPAQUE ? DataType.TEXT : column.type();
+ message.putInt(type.equals(SmallintVector.TYPE) ? SmallintVector.OID : type.getOid());
             message.putShort(column.type().kind().getLength());
             message.putInt(column.type().getTypeModifier());
             message.putShort(format.isBinary()[columnIndex] ? 1 : 0);

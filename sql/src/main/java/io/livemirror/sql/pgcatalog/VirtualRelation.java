@@ -1,5 +1,6 @@
 package io.livemirror.sql.pgcatalog;
 
+import io.livemirror.core.type.SmallintVector;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ObjectIdentifier;
 import io.livemirror.core.type.TypeNames;
@@ -40,7 +41,8 @@ public final class VirtualRelation {
         List<Column> columns = new ArrayList<>();
         for (String word : words.subList(2, words.size())) {
             String[] nameAndType = word.split(":", 2);
-            columns.add(new Column(nameAndType[0], TypeNames.resolveType(nameAndType[1].replace("!", ""), List.of())));
+            String typeName = nameAndType[1].replace("!", "");
+ columns.add(new Column(nameAndType[0], typeName.equals(SmallintVector.NAME) ? SmallintVector.TYPE : TypeNames.resolveType(typeName, List.of())));
             columnNames.add(nameAndType[0]);
             if (word.endsWith("!")) {
                 notNullColumnNames.add(nameAndType[0]);
