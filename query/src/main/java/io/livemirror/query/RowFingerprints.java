@@ -1,24 +1,25 @@
 package io.livemirror.query;
 
-import java.util.UUID;
-import java.util.stream.Stream;
-import io.livemirror.execution.memory.SpillFile;
-import io.livemirror.execution.operator.RowBuffer;
-import java.util.Queue;
-import io.livemirror.execution.operator.OperatorContext;
-import org.jspecify.annotations.Nullable;
-import io.livemirror.execution.memory.MemoryReservation;
-import java.util.Map;
-import java.util.List;
-import java.util.function.IntFunction;
-import java.util.HashMap;
 import io.livemirror.core.type.DataType;
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.nio.ByteBuffer;
-import java.util.BitSet;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.execution.operator.OperatorContext;
+import io.livemirror.execution.operator.RowBuffer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** A multiset of rows, as their fingerprints in a spill file. They are partitioned only for a match, which few queries need. Thread-safe. */
 final class RowFingerprints implements AutoCloseable {
     private static final int PARTITION_COUNT = 256;
@@ -75,10 +76,13 @@ final class RowFingerprints implements AutoCloseable {
      */
     @Nullable
     List<BitSet> matchRows(RowBuffer rows) {
-        List<BitSet> matches = Stream.generate(BitSet::new).limit(rows.getBatchCount()).toList();
+        List<BitSet> matches =
+                Stream.generate(BitSet::new).limit(rows.getBatchCount()).toList();
         List<Integer> addedBlockIndexes = List.copyOf(blockIndexes);
-        List<Partition> added = partitionBatches(addedBlockIndexes.size(), index -> file.readBytes(addedBlockIndexes.get(index)));
-        List<Partition> others = partitionBatches(rows.getBatchCount(), index -> hasher.hashRows(rows.readBatch(index)));
+        List<Partition> added =
+                partitionBatches(addedBlockIndexes.size(), index -> file.readBytes(addedBlockIndexes.get(index)));
+        List<Partition> others =
+                partitionBatches(rows.getBatchCount(), index -> hasher.hashRows(rows.readBatch(index)));
         try (MemoryReservation memory = context.createReservation()) {
             for (int index = 0; index < PARTITION_COUNT; index++) {
                 Map<UUID, Long> counts = new HashMap<>();
@@ -88,8 +92,8 @@ final class RowFingerprints implements AutoCloseable {
                             rows.getRowCount() / Byte.SIZE + (long) MAP_ENTRY_BYTES * counts.size(),
                             "the rows that a failed fragment has delivered");
                 });
-                others.get(index).readEntries(
-                        entry -> counts.computeIfPresent(entry.fingerprint, (_, count) -> {
+                others.get(index)
+                        .readEntries(entry -> counts.computeIfPresent(entry.fingerprint, (_, count) -> {
                             matches.get(entry.batchIndex).set(entry.rowIndex);
                             return count == 1 ? null : count - 1;
                         }));
@@ -107,12 +111,15 @@ final class RowFingerprints implements AutoCloseable {
     }
 
     private List<Partition> partitionBatches(int batchCount, IntFunction<byte[]> fingerprintsByBatch) {
-        List<Partition> partitions = Stream.generate(Partition::new).limit(PARTITION_COUNT).toList();
+        List<Partition> partitions =
+                Stream.generate(Partition::new).limit(PARTITION_COUNT).toList();
         for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
             ByteBuffer fingerprints = ByteBuffer.wrap(fingerprintsByBatch.apply(batchIndex));
             for (int rowIndex = 0; fingerprints.hasRemaining(); rowIndex++) {
                 long highBits = fingerprints.getLong();
-                partitions.get(Math.floorMod(highBits, PARTITION_COUNT)).addEntry(highBits, fingerprints.getLong(), batchIndex, rowIndex);
+                partitions
+                        .get(Math.floorMod(highBits, PARTITION_COUNT))
+                        .addEntry(highBits, fingerprints.getLong(), batchIndex, rowIndex);
             }
             context.yieldToScheduler();
         }

@@ -1,19 +1,20 @@
 package io.livemirror.query;
 
-import io.livemirror.core.vector.Vectors;
-import io.livemirror.core.type.TypeKind;
-import java.util.concurrent.ThreadLocalRandom;
-import io.livemirror.core.type.PhysicalType;
-import io.livemirror.core.vector.LongVector;
-import io.livemirror.execution.expression.Literals;
-import io.livemirror.execution.expression.Literal;
-import java.util.List;
-import io.livemirror.core.type.DataType;
-import io.livemirror.core.vector.ColumnVector;
-import io.livemirror.core.vector.BytesVector;
-import java.nio.ByteBuffer;
 import io.livemirror.core.memory.ByteArrays;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PhysicalType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
+import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
+import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.expression.Literals;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
 /**
  * Computes 128-bit fingerprints of rows, as two randomly seeded hashes. A fingerprint does not depend on the encoding of a vector, which differs
  * between replicas. Thread-safe.
@@ -45,7 +46,9 @@ final class RowHasher {
 
     private record Lane(long seed, long nullWord) {
         Lane() {
-            this(ThreadLocalRandom.current().nextLong(), ThreadLocalRandom.current().nextLong());
+            this(
+                    ThreadLocalRandom.current().nextLong(),
+                    ThreadLocalRandom.current().nextLong());
         }
 
         void addColumn(DataType type, ColumnVector vector, long[] hashes) {
@@ -53,7 +56,8 @@ final class RowHasher {
             boolean isNumeric = type.kind() == TypeKind.NUMERIC;
             if (vector instanceof LongVector longs && isLong && (!isNumeric || longs.scale() == type.scale())) {
                 for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
-                    hashes[rowIndex] = addWord(hashes[rowIndex], longs.isNull(rowIndex) ? nullWord : longs.values()[rowIndex]);
+                    hashes[rowIndex] =
+                            addWord(hashes[rowIndex], longs.isNull(rowIndex) ? nullWord : longs.values()[rowIndex]);
                 }
             } else if (isNumeric || vector instanceof LongVector) {
                 for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
@@ -67,7 +71,11 @@ final class RowHasher {
                 for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
                     hashes[rowIndex] = vector.isNull(rowIndex)
                             ? addWord(hashes[rowIndex], nullWord)
-                            : addBytes(hashes[rowIndex], bytes.data(), bytes.starts()[rowIndex], bytes.lengths()[rowIndex]);
+                            : addBytes(
+                                    hashes[rowIndex],
+                                    bytes.data(),
+                                    bytes.starts()[rowIndex],
+                                    bytes.lengths()[rowIndex]);
                 }
             }
         }
@@ -78,7 +86,9 @@ final class RowHasher {
             for (; offset + Long.BYTES <= length; offset += Long.BYTES) {
                 hash = addWord(hash, ByteArrays.getLong(data, start + offset));
             }
-            return offset == length ? hash : addWord(hash, ByteArrays.getPartialLong(data, start + offset, length - offset));
+            return offset == length
+                    ? hash
+                    : addWord(hash, ByteArrays.getPartialLong(data, start + offset, length - offset));
         }
 
         private long addWord(long hash, long word) {

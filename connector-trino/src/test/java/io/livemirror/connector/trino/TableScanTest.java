@@ -222,7 +222,8 @@ class TableScanTest {
 
     @Test
     void groupsAndRowPoliciesApplyAndWritableTablesAreRefused() throws Exception {
-        mirror.executeNative("CREATE ROLE team; CREATE USER member IN ROLE team; CREATE TABLE saved AS SELECT 3 AS id; GRANT SELECT ON item, saved TO team");
+        mirror.executeNative(
+                "CREATE ROLE team; CREATE USER member IN ROLE team; CREATE TABLE saved AS SELECT 3 AS id; GRANT SELECT ON item, saved TO team");
         Session session = TestTrino.createCatalog(
                 "policed",
                 Map.of("livemirror.servers", mirror.endpoints.sqlAddresses().getFirst(), "livemirror.user", "member"));
@@ -236,12 +237,15 @@ class TableScanTest {
                 String[] parts = line.split(" -> ", 2);
                 mirror.executeNative(parts[0]);
                 for (String input : List.of("item", "item WHERE id IN (1, 2, 3)", "(SELECT id FROM item LIMIT 3)")) {
-                    assertThat(TestTrino.queryRows(session, "SELECT count(*), sum(id) FROM " + input)).as("%s: %s", line, input).containsExactly(parts[1]);
+                    assertThat(TestTrino.queryRows(session, "SELECT count(*), sum(id) FROM " + input))
+                            .as("%s: %s", line, input)
+                            .containsExactly(parts[1]);
                 }
             }
             mirror.executeNative("ALTER POLICY own ON item USING (id IN (TABLE saved))");
             for (String name : List.of("saved", "item")) {
-                assertThatThrownBy(() -> TestTrino.queryRows(session, "SELECT id FROM " + name)).hasMessageContaining("reading a writable table");
+                assertThatThrownBy(() -> TestTrino.queryRows(session, "SELECT id FROM " + name))
+                        .hasMessageContaining("reading a writable table");
             }
         } finally {
             mirror.executeNative("ALTER TABLE item DISABLE ROW LEVEL SECURITY; DROP TABLE saved CASCADE");

@@ -118,7 +118,12 @@ public record DataType(
     /** Returns the type of this array's elements. */
     @JsonIgnore
     public DataType getElementType() {
-        return new DataType(Objects.requireNonNull(elementKind, "elementKind"), precision, scale, null, details instanceof SmallintVector ? null : details);
+        return new DataType(
+                Objects.requireNonNull(elementKind, "elementKind"),
+                precision,
+                scale,
+                null,
+                details instanceof SmallintVector ? null : details);
     }
 
     /** Returns the kind of an array's elements, or of any other type itself. */

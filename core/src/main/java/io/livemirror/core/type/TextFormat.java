@@ -1,6 +1,5 @@
 package io.livemirror.core.type;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.livemirror.core.error.LivemirrorException;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -123,9 +123,11 @@ public final class TextFormat {
             case JSONPATH -> throw LivemirrorException.createUnsupported("the output of a jsonpath value");
             case MONEY -> MoneyFormat.fromType(type).formatAmount((Money) value);
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> ((ObjectIdentifier) value).name();
-            case ARRAY -> type.details() instanceof SmallintVector ? SmallintVector.formatValue((List<?>) value) :
-                ArrayText.format(
-                        Values.mapElements(value, element -> formatObject(type.getElementType(), element, zone)));
+            case ARRAY ->
+                type.details() instanceof SmallintVector
+                        ? SmallintVector.formatValue((List<?>) value)
+                        : ArrayText.format(Values.mapElements(
+                                value, element -> formatObject(type.getElementType(), element, zone)));
             default -> value.toString();
         };
     }

@@ -10,6 +10,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = OpaqueType.class, name = "opaque"),
     @JsonSubTypes.Type(value = MoneyFormat.class, name = "money"),
     @JsonSubTypes.Type(value = Collation.class, name = "collation"),
-@JsonSubTypes.Type(value = SmallintVector.class, name = SmallintVector.NAME)
+    @JsonSubTypes.Type(value = SmallintVector.class, name = SmallintVector.NAME)
 })
 public sealed interface TypeDetails permits NamedType, MoneyFormat, Collation, SmallintVector {}

@@ -1,9 +1,9 @@
 package io.livemirror.pgwire.server;
 
-import io.livemirror.core.type.SmallintVector;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.libc.ThreadPriority;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.SmallintVector;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.setting.Settings;
@@ -130,7 +130,7 @@ final class ResponseEncoder implements ResultReceiver {
             message.putShort(0);
             // A client that knows an opaque type could ask for its binary format, so the result is declared as text.
             DataType type = column.type().kind() == TypeKind.OPAQUE ? DataType.TEXT : column.type();
- message.putInt(type.equals(SmallintVector.TYPE) ? SmallintVector.OID : type.getOid());
+            message.putInt(type.equals(SmallintVector.TYPE) ? SmallintVector.OID : type.getOid());
             message.putShort(column.type().kind().getLength());
             message.putInt(column.type().getTypeModifier());
             message.putShort(format.isBinary()[columnIndex] ? 1 : 0);

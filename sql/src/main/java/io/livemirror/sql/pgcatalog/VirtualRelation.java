@@ -1,8 +1,8 @@
 package io.livemirror.sql.pgcatalog;
 
-import io.livemirror.core.type.SmallintVector;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ObjectIdentifier;
+import io.livemirror.core.type.SmallintVector;
 import io.livemirror.core.type.TypeNames;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
@@ -42,7 +42,11 @@ public final class VirtualRelation {
         for (String word : words.subList(2, words.size())) {
             String[] nameAndType = word.split(":", 2);
             String typeName = nameAndType[1].replace("!", "");
- columns.add(new Column(nameAndType[0], typeName.equals(SmallintVector.NAME) ? SmallintVector.TYPE : TypeNames.resolveType(typeName, List.of())));
+            columns.add(new Column(
+                    nameAndType[0],
+                    typeName.equals(SmallintVector.NAME)
+                            ? SmallintVector.TYPE
+                            : TypeNames.resolveType(typeName, List.of())));
             columnNames.add(nameAndType[0]);
             if (word.endsWith("!")) {
                 notNullColumnNames.add(nameAndType[0]);
