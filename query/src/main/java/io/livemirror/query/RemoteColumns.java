@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * replica, in batches of what the {@link WorkerCache} lacks. Thread-safe.
  */
 final class RemoteColumns implements AutoCloseable {
+    private static final int PREFETCHED_PART_COUNT = 64;
+    /** A warm worker also lacks the few files that were written since its last scan. */
+    private static final int MIN_COLD_MISS_COUNT = 8;
+
     private static final int MAX_BATCH_VALUE_COUNT = 1 << 18;
 
     private final List<RemotePins.ListedPart> parts;
@@ -29,6 +34,8 @@ final class RemoteColumns implements AutoCloseable {
 
     private final Map<Item, ItemBatch> batchesByItem = new HashMap<>();
     private final List<WorkerCache.ColumnKey> growingKeys = new ArrayList<>();
+
+    private final AtomicInteger missCount = new AtomicInteger();
 
     private record Item(int position, WorkerCache.ColumnKey key) {}
 
@@ -50,10 +57,13 @@ final class RemoteColumns implements AutoCloseable {
     }
 
     RowGroupReader openReader(int position) {
+        if (missCount.get() >= MIN_COLD_MISS_COUNT) {
+            prefetchFiles(position + 1);
+        }
         RemotePart part = parts.get(position).part();
         return SharedFile.createReader(
                 columnId -> switch (part.content()) {
-                    case RemotePart.StoredFile file -> cache.acquireFile(file);
+                    case RemotePart.StoredFile file -> cache.acquireFile(file, missCount::incrementAndGet);
                     case RemotePart.BufferedRows rows ->
                         acquireColumn(new Item(position, new WorkerCache.ColumnKey(rows, columnId)));
                 },
@@ -65,6 +75,14 @@ final class RemoteColumns implements AutoCloseable {
     @Override
     public synchronized void close() {
         growingKeys.forEach(cache.bufferedColumns::removeFile);
+    }
+
+    private void prefetchFiles(int start) {
+        for (RemotePins.ListedPart next : parts.subList(start, Math.min(parts.size(), start + PREFETCHED_PART_COUNT))) {
+            if (next.part().content() instanceof RemotePart.StoredFile file) {
+                cache.prefetchFile(file);
+            }
+        }
     }
 
     private SharedFile acquireColumn(Item item) {

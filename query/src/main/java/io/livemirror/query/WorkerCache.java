@@ -1,7 +1,10 @@
 package io.livemirror.query;
 
 import io.livemirror.core.buffer.BufferPool;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.core.memory.HeapShare;
+import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.ObjectInventory;
 import io.livemirror.storage.object.ObjectName;
@@ -13,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +35,8 @@ public final class WorkerCache implements AutoCloseable {
     /** An open file keeps its space in a directory, but not in a remote store, whose listings also cost money. */
     private static final Duration MIN_REMOTE_LISTING_INTERVAL = Duration.ofMinutes(1);
 
+    private static final int MAX_PREFETCH_COUNT = 16;
+
     final BufferPool pool;
     // A worker has no write buffers and no history, so it uses their shares of the heap.
     final SharedFileCache<ColumnKey> bufferedColumns =
@@ -38,6 +45,9 @@ public final class WorkerCache implements AutoCloseable {
     private final SharedFileCache<RemotePart.StoredFile> files =
             new SharedFileCache<>(HeapShare.HISTORY.getBytes(), _ -> FILE_HEAP_BYTES);
     private final ObjectStore objectStore;
+    private final Set<RemotePart.StoredFile> prefetchedFiles = ConcurrentHashMap.newKeySet();
+    private final ExecutorService prefetcher = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("worker-prefetch-", 0).daemon().factory());
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("worker-cache").daemon().factory());
     private final Map<Integer, Long> listingNanosBySourceId = new HashMap<>();
@@ -56,9 +66,32 @@ public final class WorkerCache implements AutoCloseable {
         return cache;
     }
 
-    /** Returns a file with a new reference. A replica's pin must keep its object. */
-    SharedFile acquireFile(RemotePart.StoredFile file) {
-        return files.acquireFile(file, () -> SharedFile.openObject(objectStore, file.formatKey(), file.slice()));
+    /** Returns a file with a new reference. If it has to wait for that file, it first runs {@code missListener}. */
+    SharedFile acquireFile(RemotePart.StoredFile file, Runnable missListener) {
+        return files.acquireFile(file, () -> {
+            missListener.run();
+            return QueryTask.callBlockingInCurrentTask(() -> openFile(file));
+        });
+    }
+
+    /** Opens a file in the background, because a cold scan would otherwise wait one round trip to the store for each. */
+    void prefetchFile(RemotePart.StoredFile file) {
+        if (!files.containsFile(file) && prefetchedFiles.size() < MAX_PREFETCH_COUNT && prefetchedFiles.add(file)) {
+            prefetcher.execute(() -> {
+                try {
+                    IoClass.SCAN.runAction(
+                            () -> files.acquireFile(file, () -> openFile(file)).releaseReference());
+                } catch (IOException | LivemirrorException _) {
+                    // A scan that needs the file opens it again, and reports the failure.
+                } finally {
+                    prefetchedFiles.remove(file);
+                }
+            });
+        }
+    }
+
+    private SharedFile openFile(RemotePart.StoredFile file) {
+        return SharedFile.openObject(objectStore, file.formatKey(), file.slice());
     }
 
     @Override

@@ -199,8 +199,22 @@ public final class NodeRegistration implements AutoCloseable {
     private void recordProcessStop(String record) {
         try {
             processRecords.recordStop(record);
+            if (identity.node().scanWorker()) {
+                // The next poll would register the node again.
+                executor.shutdown();
+                catalogs.update(this::removeEmptyNode);
+            }
         } catch (IOException | RuntimeException e) {
             LOGGER.debug("Cannot record the stop of node {}: {}", nodeId, e.toString());
+        }
+    }
+
+    private void removeEmptyNode(CatalogEditor editor) {
+        Catalog catalog = editor.getCatalog();
+        if (checkRegistration(catalog)
+                && catalog.sources().values().stream()
+                        .noneMatch(source -> source.placement().logNodeIds().contains(nodeId))) {
+            editor.removeNode(nodeId);
         }
     }
 

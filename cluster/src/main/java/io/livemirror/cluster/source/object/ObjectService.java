@@ -80,7 +80,7 @@ public final class ObjectService {
     public void setCatalog(Catalog newCatalog) {
         if (newCatalog.version() > catalog.version() + 1) {
             // Any node may have served in the versions between.
-            collectors.values().forEach(collector -> newCatalog.nodes().keySet().forEach(collector::addReader));
+            collectors.values().forEach(collector -> addPossibleReaders(collector, newCatalog));
         }
         catalog = newCatalog;
         catalog.sources()
@@ -148,9 +148,16 @@ public final class ObjectService {
         return collectors.computeIfAbsent(sourceId, _ -> {
             ObjectCollector collector = new ObjectCollector(context, sourceId);
             // The placements before this process started are unknown.
-            catalog.nodes().keySet().forEach(collector::addReader);
+            addPossibleReaders(collector, catalog);
             return collector;
         });
+    }
+
+    /** A scan worker reads only what a replica has pinned, and must not delay the collection when it disappears. */
+    private static void addPossibleReaders(ObjectCollector collector, Catalog catalog) {
+        catalog.nodes().values().stream()
+                .filter(node -> !node.scanWorker())
+                .forEach(node -> collector.addReader(node.id()));
     }
 
     /** The uploader's catalog can be too old to name this node. */
