@@ -1,5 +1,7 @@
 package io.livemirror.storage;
 
+import io.livemirror.core.encoding.ValueCollector;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.storage.history.HistorySnapshot;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -58,6 +60,15 @@ public interface TableHistory {
      * one is no longer kept, or if the visitor has stopped.
      */
     boolean tryVisitRows(long[] ascendingRowIds, RowVisitor visitor);
+
+    /**
+     * Appends {@code columns} of the same rows to {@code targets}. For scattered rows in memory it is several times faster, if all calls for a
+     * table ask for the same columns. Returns false, with undefined targets, if the caller must use {@link #tryVisitRows}.
+     */
+    default boolean tryCopyRows(
+            long[] ascendingRowIds, int maxSchemaVersion, List<ColumnSchema> columns, ValueCollector[] targets) {
+        return false;
+    }
 
     /**
      * Asks that the deletions after {@code timestamp}, and their rows, be kept for a few seconds if memory allows. It

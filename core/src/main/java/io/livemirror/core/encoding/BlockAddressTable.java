@@ -57,6 +57,11 @@ public final class BlockAddressTable {
     private volatile int removalCount;
     private LongConsumer growthListener = _ -> {};
 
+    /** By column, the code plus one that {@link #interners} has for each dictionary entry, or 0. */
+    private int[][] internedCodes = {};
+
+    private @Nullable StringInterner[] interners = {};
+
     /** {@code maxRowCount} is {@link Integer#MAX_VALUE} for a write buffer, of which only full blocks are recorded. */
     public BlockAddressTable(
             List<ColumnSchema> columns, int maxRowCount, Function<ColumnSchema, EncodedColumn> columnOpener) {
@@ -155,6 +160,40 @@ public final class BlockAddressTable {
         }
     }
 
+    /** Like {@link #appendThroughColumn} for several rows, but on any thread. It records blocks if they are {@code unknown}. */
+    boolean tryCollectThroughColumn(
+            int columnIndex, int[] rowIndexes, int from, int to, boolean unknown, ValueCollector target) {
+        EncodedColumn column = columnOpener.apply(columns.get(columnIndex));
+        if (!target.tryAppendRows(column, rowIndexes, from, to)) {
+            return false;
+        }
+        try {
+            for (int index = from; unknown && index < to; index = EncodedColumn.findRunEnd(rowIndexes, index, to)) {
+                recordBlock(column, columnIndex, rowIndexes[index] >>> BLOCK_SHIFT);
+            }
+            return true;
+        } finally {
+            column.releaseBlocks();
+        }
+    }
+
+    /** Returns an array for the codes of {@code interner}, with an element for each entry of the column's dictionary. */
+    @SuppressWarnings("ReferenceEquality")
+    int[] getInternedCodes(int columnIndex, StringInterner interner) {
+        if (interners.length == 0) {
+            interners = new StringInterner[columnCount];
+            internedCodes = new int[columnCount][];
+        }
+        int[] codes = internedCodes[columnIndex];
+        if (interners[columnIndex] != interner) {
+            codes = new int[dictionaries[columnIndex].starts().length];
+            internedCodes[columnIndex] = codes;
+            interners[columnIndex] = interner;
+        }
+        return codes;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
     private void recordBlock(EncodedColumn column, int columnIndex, int blockIndex) {
         int index = getEntryIndex(columnIndex, blockIndex);
         switch (column.findAddressableBlock(blockIndex)) {
@@ -163,6 +202,11 @@ public final class BlockAddressTable {
             case DictionaryBlock block -> {
                 if (dictionaries[columnIndex] == null) {
                     growthListener.accept(block.dictionary().estimateHeapBytes());
+                }
+                if (interners.length > 0
+                        && dictionaries[columnIndex] != block.dictionary().values()) {
+                    // The dictionary of a write buffer has grown.
+                    interners[columnIndex] = null;
                 }
                 dictionaries[columnIndex] = block.dictionary().values();
                 recordPacked(index, DICTIONARY, block.codes(), 0);

@@ -17,6 +17,7 @@ import static io.livemirror.core.encoding.EncodedColumn.BLOCK_MASK;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.vector.BytesVector;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -300,6 +301,86 @@ public final class ScatteredReader {
 
     private VectorBuffer getTail(int position) {
         return Objects.requireNonNull(getBufferColumn(position).findTail(rowIndexes[position % MAX_ROW_COUNT]));
+    }
+
+    /** Drops the references to the row groups of all rounds. */
+    public void releaseRows() {
+        Arrays.fill(tables, null);
+    }
+
+    /**
+     * Appends all values of the round, whose rows ascend within each table, to one target for each column. Unlike {@link #loadValues}, it may
+     * run beside the writer of a write buffer. Returns false if a column's values are too long.
+     */
+    public boolean tryCollectValues(ValueCollector[] targets) {
+        touchEntries();
+        touchLines(readEntries());
+        for (int column = 0; column < targets.length; column++) {
+            readValuesOrOffsets(column * rowCount, 0);
+        }
+        validateRows();
+        for (int column = 0; column < targets.length; column++) {
+            for (int row = 0; row < rowCount; ) {
+                row = collectRun(column, row, targets[column]);
+                if (row < 0) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Appends the rows from {@code start} that are read in the same way. Returns their end, or -1 if their values are too long. */
+    @SuppressWarnings("ReferenceEquality")
+    private int collectRun(int column, int start, ValueCollector target) {
+        int offset = column * rowCount;
+        int kind = getKind(descriptors[offset + start]);
+        BlockAddressTable table = tables[start];
+        int end = start + 1;
+        while (end < rowCount
+                && getKind(descriptors[offset + end]) == kind
+                && (kind == PACKED || tables[end] == table)) {
+            end++;
+        }
+        VectorBuffer buffer = target.buffer;
+        StringInterner interner = target.interner;
+        if (kind == PACKED) {
+            int firstRow = buffer.getRowCount();
+            System.arraycopy(values, offset + start, buffer.extendLongs(end - start), firstRow, end - start);
+        } else if (kind == NULL && interner != null) {
+            Arrays.fill(target.codes, target.codeCount, target.codeCount + end - start, StringInterner.NULL_CODE);
+            target.codeCount += end - start;
+        } else if (kind == NULL || kind == NUMERIC) {
+            for (int row = start; row < end; row++) {
+                appendValue(column, row, buffer);
+            }
+        } else if (!(kind == DICTIONARY && interner != null && tryCollectCodes(column, start, end, interner, target))
+                && !table.tryCollectThroughColumn(
+                        columnIndexes[column], rowIndexes, start, end, kind == UNKNOWN, target)) {
+            return -1;
+        }
+        return end;
+    }
+
+    /** Returns false, with no row appended, if an entry is long. */
+    private boolean tryCollectCodes(int column, int start, int end, StringInterner interner, ValueCollector target) {
+        int[] internedCodes = tables[start].getInternedCodes(columnIndexes[column], interner);
+        for (int row = start; row < end; row++) {
+            int code = (int) values[column * rowCount + row];
+            if (internedCodes[code] == 0) {
+                BytesVector entries = tables[start].dictionaries[columnIndexes[column]];
+                if (entries.lengths()[code] > ValueCollector.MAX_AVERAGE_VALUE_BYTES) {
+                    return false;
+                }
+                synchronized (interner) {
+                    internedCodes[code] =
+                            1 + interner.internValue(entries.data(), entries.starts()[code], entries.lengths()[code]);
+                }
+            }
+            target.codes[target.codeCount + row - start] = internedCodes[code] - 1;
+        }
+        target.codeCount += end - start;
+        return true;
     }
 
     /** Appends the value of the round's {@code column}-th column and {@code row}-th row to {@code target}. */

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class DeletedRowBlock {
     private static final int OVERHEAD_BYTES = 128;
 
+    /** Rows in fewer row groups are read faster one row group at a time. */
+    private static final int MIN_SCATTERED_GROUP_COUNT = 3;
+
     /** The reading thread may have a low priority. After this wait, another one reads its own columns. */
     private static final long LOAD_TIMEOUT_MILLIS = 250;
 
@@ -109,7 +112,7 @@ final class DeletedRowBlock {
             values = sharedValues;
             if (values == null) {
                 DeletedRowLog.SharedDemand demand = log.combineDemands(columns, minRowId);
-                values = readValues(history, table, demand.columns(), demand.minRowId());
+                values = readSharedValues(history, table, demand);
                 shareValues(values);
             }
             return values;
@@ -138,17 +141,32 @@ final class DeletedRowBlock {
         }
     }
 
+    private LoadedValues readSharedValues(TableHistory history, TableSchema table, DeletedRowLog.SharedDemand demand) {
+        int fromIndex = countRowsBefore(demand.minRowId());
+        if (fromIndex < rowIds.length
+                && !demand.columns().isEmpty()
+                && history.countRowGroups(rowIds[fromIndex], rowIds[rowIds.length - 1] + 1)
+                        >= MIN_SCATTERED_GROUP_COUNT) {
+            try {
+                List<@Nullable ColumnVector> vectors = ColumnCopier.tryCopyRows(
+                        history, table, demand.columns(), Arrays.copyOfRange(rowIds, fromIndex, rowIds.length));
+                if (vectors != null) {
+                    return new LoadedValues(fromIndex, rowIds.length, demand.columns(), vectors);
+                }
+            } catch (LivemirrorException _) {
+                // The other path finds the column that has failed, and omits only that one.
+            }
+        }
+        return readValues(history, table, demand.columns(), demand.minRowId());
+    }
+
     /** Reads from {@code minRowId} until a row is no longer stored, or is stored under a later definition. */
     private LoadedValues readValues(
             TableHistory history, TableSchema table, List<ColumnCopier> columns, long minRowId) {
         int fromIndex = countRowsBefore(minRowId);
         List<ColumnCopier.@Nullable Copy> copies = new ArrayList<>();
         for (ColumnCopier column : columns) {
-            int index = table.findColumnIndex(column.getSchema().id());
-            copies.add(
-                    index >= 0 && table.columns().get(index).equals(column.getSchema())
-                            ? column.startCopy(rowIds.length - fromIndex)
-                            : null);
+            copies.add(column.isColumnOf(table) ? column.startCopy(rowIds.length - fromIndex) : null);
         }
         MutableInteger toIndex = new MutableInteger(fromIndex);
         history.tryVisitRows(Arrays.copyOfRange(rowIds, fromIndex, rowIds.length), (reader, rowIndexes) -> {

@@ -9,6 +9,7 @@ import io.livemirror.storage.TableHistory;
 import io.livemirror.storage.memory.PairArray;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -114,6 +115,8 @@ final class DeletedRowLog {
                 }
             }
         }
+        // Storage keeps the block addresses of one list of columns.
+        columns.sort(Comparator.comparingInt(column -> column.getSchema().id()));
         return new SharedDemand(columns, minRowId);
     }
 

@@ -6,6 +6,7 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.storage.memory.ReferenceCounted;
+import io.livemirror.storage.rowgroup.BlockAddressCache.Use;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.agrona.collections.IntArrayList;
@@ -102,11 +103,21 @@ public abstract sealed class RowData extends ReferenceCounted permits WriteBuffe
         return getAddresses(columns, false);
     }
 
+    /** Like {@link #getKeyAddresses}, for one query's thread at a time. Returns null if the rows are in several files. */
+    public final @Nullable BlockAddressTable findQueryAddresses(List<ColumnSchema> columns) {
+        return this instanceof FlushedBuffer ? null : getAddresses(columns, Use.QUERIED_ROWS);
+    }
+
     final BlockAddressTable getAddresses(List<ColumnSchema> columns, boolean isKey) {
-        BlockAddressTable table = addresses.findTable(isKey);
+        return getAddresses(columns, isKey ? Use.REPLAYED_KEYS : Use.REPLAYED_ROWS);
+    }
+
+    private BlockAddressTable getAddresses(List<ColumnSchema> columns, Use use) {
+        BlockAddressTable table = addresses.findTable(use);
         if (table == null || !table.hasColumns(columns)) {
             table = createAddresses(columns);
-            addresses.replaceTable(isKey, table);
+
+            addresses.replaceTable(use, table);
         }
         return table;
     }

@@ -255,7 +255,8 @@ public final class RowGroup {
         return referenced == null ? null : referenced.createReader();
     }
 
-    private @Nullable RowData tryReferenceData() {
+    /** Like {@link #tryOpenData}, without a reader. The caller releases the reference. */
+    public @Nullable RowData tryReferenceData() {
         while (true) {
             RowData current = data;
             if (current.tryAddReference()) {

@@ -1,6 +1,8 @@
 package io.livemirror.storage.snapshot;
 
+import io.livemirror.core.encoding.ValueCollector;
 import io.livemirror.core.io.ReadBatch;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
@@ -13,6 +15,8 @@ import io.livemirror.storage.rowgroup.RowGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -154,29 +158,52 @@ final class PinnedHistory implements TableHistory {
         return true;
     }
 
+    @Override
+    public boolean tryCopyRows(
+            long[] ascendingRowIds, int maxSchemaVersion, List<ColumnSchema> columns, ValueCollector[] targets) {
+        Lock lock = table.changes().getAddressLock();
+        if (table.changes().getRowCopyDemand().hasCopies() || !lock.tryLock()) {
+            return false;
+        }
+        try (ScatteredRows rows = new ScatteredRows(ascendingRowIds, maxSchemaVersion, columns)) {
+            while (rows.getLocatedCount() < ascendingRowIds.length) {
+                if (searchGroups(ascendingRowIds[rows.getLocatedCount()], rows::tryLocateRows) == null) {
+                    return false;
+                }
+            }
+            return rows.tryCopyValues(targets);
+        } finally {
+            lock.unlock();
+        }
+    }
+
     /** Opens the rows from {@code position} that one row group has, or returns null if none has the first. */
     private @Nullable GroupRows tryOpenRows(long[] rowIds, int position, ReadBatch reads) {
-        GroupRows rows = tryOpenRows(table.groups().findGroup(rowIds[position]), rowIds, position, reads);
-        if (rows != null) {
-            return rows;
+        return searchGroups(rowIds[position], group -> tryOpenRows(group, rowIds, position, reads));
+    }
+
+    /** Returns the first non-null result of {@code opener} among the row groups that can store {@code rowId}. */
+    private <T> @Nullable T searchGroups(long rowId, Function<RowGroup, @Nullable T> opener) {
+        RowGroup pinned = table.groups().findGroup(rowId);
+        T result = pinned == null ? null : opener.apply(pinned);
+        if (result != null) {
+            return result;
         }
-        for (RowGroup replaced : table.changes().findReplacedGroups(rowIds[position])) {
-            rows = tryOpenRows(replaced, rowIds, position, reads);
-            if (rows != null) {
-                return rows;
+        for (RowGroup replaced : table.changes().findReplacedGroups(rowId)) {
+            result = opener.apply(replaced);
+            if (result != null) {
+                return result;
             }
         }
         TableVersion current = currentVersion.get();
-        return current == null
-                ? null
-                : tryOpenRows(current.groups().findGroup(rowIds[position]), rowIds, position, reads);
+        RowGroup newest = current == null ? null : current.groups().findGroup(rowId);
+        return newest == null ? null : opener.apply(newest);
     }
 
-    private static @Nullable GroupRows tryOpenRows(
-            @Nullable RowGroup group, long[] rowIds, int position, ReadBatch reads) {
+    private static @Nullable GroupRows tryOpenRows(RowGroup group, long[] rowIds, int position, ReadBatch reads) {
         // The open reader also keeps the row ids readable.
-        RowGroupReader reader = group == null ? null : group.tryOpenData();
-        if (group == null || reader == null) {
+        RowGroupReader reader = group.tryOpenData();
+        if (reader == null) {
             return null;
         }
         GroupRows rows = null;
@@ -195,7 +222,7 @@ final class PinnedHistory implements TableHistory {
     }
 
     /** Returns the indexes of the rows from {@code position}, until {@code group} lacks one. */
-    private static int[] findRowIndexes(RowGroup group, long[] rowIds, int position) {
+    static int[] findRowIndexes(RowGroup group, long[] rowIds, int position) {
         int[] rowIndexes = new int[findGroupEnd(group, rowIds, position) - position];
         int count = group.getRowIds().findRowIndexes(rowIds, position, rowIndexes);
         return count == rowIndexes.length ? rowIndexes : Arrays.copyOf(rowIndexes, count);

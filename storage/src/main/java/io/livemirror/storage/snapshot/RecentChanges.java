@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ public final class RecentChanges {
     private final List<ReplacedGroup> replacedGroups = new CopyOnWriteArrayList<>();
 
     private final RowCopyDemand rowCopyDemand = new RowCopyDemand();
+    private final Lock addressLock = new ReentrantLock();
     private volatile long storedRowCount;
     private long minRetainedTimestamp = Long.MIN_VALUE;
 
@@ -56,6 +59,11 @@ public final class RecentChanges {
 
     long getId() {
         return id;
+    }
+
+    /** Returns the lock on the block addresses of {@link ScatteredRows}. */
+    Lock getAddressLock() {
+        return addressLock;
     }
 
     public DeletionLog getDeletions() {

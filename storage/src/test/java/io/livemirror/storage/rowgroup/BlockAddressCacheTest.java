@@ -36,17 +36,18 @@ class BlockAddressCacheTest {
         while (caches.size() * file.getByteSize() < 2 * FooterBudget.SYSTEM.getLimitBytes()) {
             BlockAddressTable table = new BlockAddressTable(COLUMNS, file.getRowCount(), _ -> column);
             caches.add(new BlockAddressCache());
-            caches.getLast().replaceTable(false, table);
+            caches.getLast().replaceTable(BlockAddressCache.Use.REPLAYED_ROWS, table);
             table.recordAllBlocks();
             usedTable = usedTable == null ? table : usedTable;
         }
         System.gc();
 
         assertThat(caches.stream()
-                        .filter(cache -> cache.findTable(false) != null)
+                        .filter(cache -> cache.findTable(BlockAddressCache.Use.REPLAYED_ROWS) != null)
                         .count())
                 .isBetween(2L, caches.size() * 6L / 10);
-        assertThat(caches.getFirst().findTable(false)).isSameAs(usedTable);
+        assertThat(caches.getFirst().findTable(BlockAddressCache.Use.REPLAYED_ROWS))
+                .isSameAs(usedTable);
         caches.forEach(BlockAddressCache::clearTables);
         file.releaseBuffers();
     }
