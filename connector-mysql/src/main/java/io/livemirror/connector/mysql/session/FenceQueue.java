@@ -1,5 +1,6 @@
 package io.livemirror.connector.mysql.session;
 
+import io.livemirror.core.time.Clock;
 import io.livemirror.connector.mysql.binlog.BinlogReader;
 import io.livemirror.connector.mysql.client.MysqlConnection;
 import io.livemirror.connector.mysql.client.MysqlServer;
@@ -72,9 +73,9 @@ final class FenceQueue {
                 MysqlServer.requirePrimary(connection);
                 checkedNanos = sentNanos;
             }
-            if (requests.tryAcquire(
-                    sentNanos + context.source().options().heartbeatIntervalMicros() * 1000 - System.nanoTime(),
-                    TimeUnit.NANOSECONDS)) {
+            // The snapshot is the oldest watermark of all sources, so they all read their clocks at the same times.
+long intervalMicros = context.source().options().heartbeatIntervalMicros();
+if (requests.tryAcquire(intervalMicros - Clock.SYSTEM.getWallMicros() % intervalMicros, TimeUnit.MICROSECONDS)) {
                 requests.drainPermits();
             }
         }

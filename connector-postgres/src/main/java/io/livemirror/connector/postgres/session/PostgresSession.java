@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import java.util.Objects;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.connector.postgres.schema.TextColumnMigration;
@@ -29,7 +30,7 @@ final class PostgresSession implements DatabaseSession {
     private final CountDownLatch streamOpened = new CountDownLatch(1);
     private volatile @Nullable StreamOpener opener;
     private volatile @Nullable ReplicationStream stream;
-    private volatile @Nullable String standbyProblem;
+    private volatile @Nullable String standbyProblem; private volatile HeartbeatEmitter.@Nullable IdleStream idleStream;
 
     PostgresSession(PostgresContext context, SessionScope scope, boolean isSlotUndecodable) {
         this.context = context;
@@ -53,7 +54,7 @@ final class PostgresSession implements DatabaseSession {
                 ServerIdentity.fromState(start.state()).timeline()
                         != start.identity().timeline(),
                 ServerIdentity.readStartMicros(control),
-                tables -> new PostgresStream(context, scope, control, start, tables, streamOpened::countDown));
+                tables -> new PostgresStream(context, scope, control, start, tables, idle -> { idleStream = idle; streamOpened.countDown(); }));
     }
 
     @Override
@@ -99,7 +100,7 @@ final class PostgresSession implements DatabaseSession {
                 log.serverClock);
         while (true) {
             if (streamOpened.await(CONNECTION_POLL_NANOS, TimeUnit.NANOSECONDS)) {
-                emitter.emitHeartbeats(CONNECTION_POLL_NANOS);
+                emitter.emitHeartbeats(CONNECTION_POLL_NANOS, Objects.requireNonNull(idleStream));
             }
             context.connections().closeLostConnections(connection);
             standbyProblem = StandbySlots.findProblem(connection);

@@ -1,5 +1,9 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.cluster.source.SenderPosition;
+import io.livemirror.connector.runtime.session.LogWriter;
+import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+import java.util.function.Consumer;
 import io.livemirror.connector.postgres.source.PositionReporter;
 import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.connector.postgres.source.SourceConnection;
@@ -17,10 +21,10 @@ import java.util.function.LongSupplier;
 final class PostgresStream implements LoadingStream {
     private final PostgresContext context;
     private final ReplicationStream stream;
-    private final String publicationName;
+    private final String publicationName; private final LogWriter log; private final SenderPosition inheritedPosition;
     private final SchemaWatcher watcher;
     private final StreamApplier applier;
-    private final Runnable heartbeatStarter;
+    private final SessionScope scope; private final Consumer<HeartbeatEmitter.IdleStream> heartbeatStarter;
     private final LoadConnection.Cache loadConnections;
 
     PostgresStream(
@@ -29,7 +33,7 @@ final class PostgresStream implements LoadingStream {
             SourceConnection control,
             StreamOpener.Start start,
             FollowedTables tables,
-            Runnable heartbeatStarter) {
+            Consumer<HeartbeatEmitter.IdleStream> heartbeatStarter) { this.scope = scope; log = tables.log; inheritedPosition = start.position().equals(log.getSavedPosition()) ? SenderPosition.NONE : log.getSavedPosition();
         this.context = context;
         this.heartbeatStarter = heartbeatStarter;
         stream = start.stream();
@@ -41,7 +45,9 @@ final class PostgresStream implements LoadingStream {
 
     @Override
     public void applyChanges() throws SQLException, IOException, InterruptedException {
-        heartbeatStarter.run();
+        heartbeatStarter.accept(applier.idleWatermark);
+// pg_upgrade refuses a slot with an unconfirmed heartbeat, so an idle stream confirms at once.
+scope.startThread(context.source().formatThreadName("idle"), () -> applier.idleWatermark.advanceWatermarks(scope, () -> stream.confirmNewPosition(getConfirmableLsn(0))));
         applier.applyStream();
     }
 
@@ -58,22 +64,27 @@ final class PostgresStream implements LoadingStream {
 
     @Override
     public int getFingerprint(long offset) {
-        return stream.getFingerprint(offset);
+        return applier.getFingerprint(offset);
     }
 
     @Override
-    public TableReader openTableReader(TableMapping mapping, TableSchema schema, SessionScope scope)
+    public TableReader openTableReader(TableMapping mapping, TableSchema schema, SessionScope loadScope)
             throws SQLException {
-        return new CopyReader(context, publicationName, mapping, schema, scope, loadConnections);
+        return new CopyReader(context, publicationName, mapping, schema, loadScope, loadConnections);
     }
 
     @Override
     public void confirmPositions(LongSupplier confirmableOffset) throws SQLException, InterruptedException {
-        PositionReporter.reportPositions(context.connections(), stream, confirmableOffset, watcher::getAwaitedXid);
+        PositionReporter.reportPositions(context.connections(), stream, () -> getConfirmableLsn(confirmableOffset.getAsLong()), watcher::getAwaitedXid);
     }
 
     @Override
     public Long measureRetainedBytes() throws SQLException {
         return watcher.measureRetainedBytes();
     }
+
+/** A node below feature level 3 needs the slot behind the saved position, at {@code earlierLsn}. */
+private long getConfirmableLsn(long earlierLsn) { SenderPosition saved = log.getSavedPosition();
+// The position that an earlier session has saved can belong to another slot or timeline.
+return context.source().hasFeatureLevel3() ? (saved.equals(inheritedPosition) ? 0 : saved.offset()) : earlierLsn; }
 }

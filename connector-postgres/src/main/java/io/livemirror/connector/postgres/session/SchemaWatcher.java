@@ -246,15 +246,21 @@ final class SchemaWatcher {
 
     /** Follows any change to the mirrored tables or to the mappings. The caller holds the lock. */
     void followMirroredTables() throws SQLException {
-        if (applied != null
-                && (tables.needsReconciliation()
-                        || context.source().catalogs().getCatalog().definitionVersion() != appliedCatalogVersion)) {
+        if (applied != null && needsReconciliation()) {
             guardBatch();
             applyReading(applied, false);
         }
     }
 
-    long measureRetainedBytes() throws SQLException {
+    /** Returns the snapshot of the applied reading, or null if a heartbeat would find work even without new DDL. The caller holds the lock. */
+@Nullable String findSettledSnapshot() {
+ return applied != null && isAheadOfStream() && !needsReconciliation() && getChangeLsn() <= tables.log.getPosition().offset() ? applied.publication.version().snapshotText() : null;
+}
+
+/** Returns a position after all DDL that the mappings have. The caller holds the lock. */
+long getChangeLsn() { return changeLsn; }
+
+long measureRetainedBytes() throws SQLException {
         synchronized (connection) {
             long byteCount = context.slot().measureRetainedBytes(connection);
             ReplicationSlot.shortenRestart(connection, byteCount);
@@ -311,7 +317,7 @@ final class SchemaWatcher {
 
     private Reading readPublication() throws SQLException {
         synchronized (connection) {
-            latest = new Reading(++readCount, reader.readPublication());
+            memberDetector.prefetchQueries(connection); latest = new Reading(++readCount, reader.readPublication());
             detections.addAll(memberDetector.detectMembers(connection, latest.publication));
             return latest;
         }
@@ -323,7 +329,9 @@ final class SchemaWatcher {
         }
     }
 
-    /** Returns whether the mappings include all DDL that the session has streamed. */
+    private boolean needsReconciliation() { return tables.needsReconciliation() || context.source().catalogs().getCatalog().definitionVersion() != appliedCatalogVersion; }
+
+/** Returns whether the mappings include all DDL that the session has streamed. */
     private boolean isAheadOfStream() {
         return applied == null || (checked != null && applied.number == checked.number && !isCheckDue);
     }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.source.HeartbeatFingerprint;
 import io.livemirror.connector.postgres.decode.MessageFields;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
 import io.livemirror.connector.postgres.source.ReplicationStream;
@@ -18,7 +19,9 @@ import java.sql.SQLException;
  */
 final class StreamApplier {
     private static final long NO_HEARTBEAT = Long.MIN_VALUE;
-    private final String heartbeatPrefix;
+    final IdleWatermark idleWatermark;
+
+private final PostgresContext context; private final String heartbeatPrefix;
     private final FollowedTables tables;
     private final SchemaWatcher watcher;
     private final SessionScope scope;
@@ -28,6 +31,12 @@ final class StreamApplier {
     private int xid;
     private long pendingHeartbeatMicros = NO_HEARTBEAT;
 
+/** The last boundary that rows or definitions of the mirror can depend on, and the log's sequence and the tables' revision there. */
+private long effectLsn;
+
+private long effectSequence = -1;
+private long effectRevision;
+
     StreamApplier(
             PostgresContext context,
             FollowedTables tables,
@@ -35,7 +44,7 @@ final class StreamApplier {
             SessionScope scope,
             ReplicationStream stream) {
         this.heartbeatPrefix = context.slot().heartbeatPrefix();
-        this.tables = tables;
+        this.tables = tables; this.context = context; idleWatermark = new IdleWatermark(tables, watcher);
         this.watcher = watcher;
         this.scope = scope;
         this.stream = stream;
@@ -63,7 +72,17 @@ final class StreamApplier {
         }
     }
 
-    /** Returns whether the message completed a heartbeat. */
+    /** Returns what the position at the boundary {@code lsn} saves, which the stream is committing. */
+int getFingerprint(long lsn) {
+ int checksum = stream.getFingerprint(lsn);
+ boolean isHeartbeat = pendingHeartbeatMicros != NO_HEARTBEAT;
+ if (!isHeartbeat || effectSequence != tables.log.getSequence() || effectRevision != tables.getRevision() || effectLsn < watcher.getChangeLsn()) {
+  effectLsn = lsn; effectSequence = tables.log.getSequence(); effectRevision = tables.getRevision();
+ }
+ return effectLsn < lsn && context.source().hasFeatureLevel3() ? HeartbeatFingerprint.encode(checksum, lsn - effectLsn) : checksum;
+}
+
+/** Returns whether the message completed a heartbeat. */
     private boolean applyMessage(ByteBuffer message) throws SQLException, IOException, InterruptedException {
         byte type = message.get();
         switch (type) {
@@ -122,7 +141,7 @@ final class StreamApplier {
             return false;
         }
         tables.sendHeartbeat(pendingHeartbeatMicros);
-        router.recordHeartbeat();
+        router.recordHeartbeat(); idleWatermark.recordHeartbeat(endLsn);
         pendingHeartbeatMicros = NO_HEARTBEAT;
         return true;
     }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.source.HeartbeatFingerprint;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.DivergedMappings;
@@ -104,16 +105,17 @@ final class StreamOpener {
         if (state != null && hasSameSlot && saved.offset() != SourceReload.NO_OFFSET) {
             SourceConnection replication = connect(Purpose.REPLICATION);
             ServerIdentity identity = ServerIdentity.read(replication, slot);
-            ReplicationStream stream = resumeStream(replication, ServerIdentity.fromState(state), saved);
+            SenderPosition resumed = skipLostHeartbeats(replication, ServerIdentity.fromState(state), saved);
+ReplicationStream stream = resumed.equals(saved) ? resumeStream(replication, ServerIdentity.fromState(state), saved) : startStream(replication, resumed.offset());
             // The server decodes up to the saved position meanwhile.
             boolean isContinued = !isSlotUndecodable && checkPublication();
-            skipToSavedPosition(stream, saved);
+            skipToSavedPosition(stream, resumed);
 
             if (isContinued) {
                 return new Start(
                         stream,
                         new SenderPosition(
-                                saved.offset(), context.source().store().upgradeState(state, saved.stateId())),
+                                resumed.offset(), context.source().store().upgradeState(state, resumed.stateId())),
                         state,
                         identity,
                         reader);
@@ -231,7 +233,16 @@ final class StreamOpener {
         return newest;
     }
 
-    /** The slot is confirmed only up to an earlier boundary, so that the server can send the saved one again. */
+    /** Returns the position of a promotion that has lost only heartbeats of {@code saved}, and otherwise {@code saved}. */
+private SenderPosition skipLostHeartbeats(SourceConnection replication, ServerIdentity identity, SenderPosition saved) throws SQLException {
+ long dispensableBytes = HeartbeatFingerprint.getDispensableBytes(MappingStore.getFingerprint(saved.stateId()));
+ long forkLsn = dispensableBytes == 0 ? 0 : identity.findForkLsn(replication);
+ if (forkLsn >= saved.offset() || forkLsn < saved.offset() - dispensableBytes) { return saved; }
+ slot.requireChangesAfter(control, forkLsn);
+ return new SenderPosition(forkLsn, MappingStore.setFingerprint(saved.stateId(), 0));
+}
+
+/** A slot that the mirror has confirmed at the saved position proves the history. From an earlier one, the server sends that boundary again. */
     private ReplicationStream resumeStream(SourceConnection replication, ServerIdentity identity, SenderPosition saved)
             throws SQLException {
         identity.requirePosition(replication, saved.offset());
@@ -248,12 +259,12 @@ final class StreamOpener {
             }
             return stream;
         }
-        return startStream(replication, slot.requireChangesAfter(control, saved.offset() - 1));
+        return startStream(replication, slot.requireChangesAfter(control, saved.offset()));
     }
 
     private static void skipToSavedPosition(ReplicationStream stream, SenderPosition saved) throws SQLException {
         int fingerprint = MappingStore.getFingerprint(saved.stateId());
-        if (fingerprint != 0 && !stream.skipToBoundary(saved.offset(), fingerprint)) {
+        if (fingerprint != 0 && stream.getStartLsn() < saved.offset() && !stream.skipToBoundary(saved.offset(), fingerprint)) {
             throw createMissingRecord(saved);
         }
     }

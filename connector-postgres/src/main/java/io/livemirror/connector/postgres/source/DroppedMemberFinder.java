@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.source;
 
+import org.jspecify.annotations.Nullable;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +39,7 @@ final class DroppedMemberFinder {
 
     /** The catalog's checksum omits a relation that is unpublished at both readings. */
     private static final String WATCHED_CHECKSUM_QUERY = "SELECT "
-            + CatalogVersion.formatChecksum("pg_attribute WHERE attrelid IN (SELECT unnest(?::int8[]::oid[]))");
+            + CatalogVersion.formatChecksum("pg_attribute WHERE attrelid = ANY ('{%s}')");
 
     private record OidRange(long first, long size) {
         Stream<OidRange> splitRange() {
@@ -78,7 +79,7 @@ final class DroppedMemberFinder {
         }
         boolean hasNewOids = findNewOids(connection);
         String previousChecksum = watchedChecksum;
-        watchedChecksum = readWatchedChecksum(connection);
+        String checksumQuery = formatChecksumQuery(); watchedChecksum = checksumQuery == null ? "" : connection.queryScript(checksumQuery);
         hasAlteredRelations = !watchedChecksum.equals(previousChecksum);
         boolean hasUnexplainedDrop = (hasNewOids || hasNewCatalog || hasAlteredRelations || !hasSeenWatched)
                 && removeDroppedOids(connection);
@@ -98,13 +99,25 @@ final class DroppedMemberFinder {
         return hasAlteredRelations;
     }
 
-    private String readWatchedChecksum(SourceConnection connection) throws SQLException {
-        long[] oids = watchedOids.stream()
-                .filter(knownOids::contains)
-                .mapToLong(Long::longValue)
-                .toArray();
-        return oids.length == 0 ? "" : connection.queryText(WATCHED_CHECKSUM_QUERY, (Object) oids);
-    }
+    /** Returns the only queries of the next {@link #findParents} if no DDL precedes it. */
+List<String> listFirstScripts() {
+ return !hasParents ? List.of() : Stream.concat(Stream.of(InheritanceIndexes.formatCountScript(listConditions(List.of(ALL_OIDS)))), Stream.ofNullable(formatChecksumQuery())).toList();
+}
+
+private @Nullable String formatChecksumQuery() {
+ String oids = watchedOids.stream().filter(knownOids::contains).map(String::valueOf).collect(Collectors.joining(","));
+ return oids.isEmpty() ? null : WATCHED_CHECKSUM_QUERY.formatted(oids);
+}
+
+private List<String> listConditions(List<OidRange> ranges) {
+ List<String> rangeConditions = new ArrayList<>();
+ for (OidRange range : ranges) {
+  // The total comes first, so a concurrent VACUUM can only raise the difference.
+  rangeConditions.add("inhrelid BETWEEN '%d' AND '%d'".formatted(range.first, range.first + range.size - 1));
+  rangeConditions.add(getKnownOids(range).stream().map(oid -> "," + oid).collect(Collectors.joining("", "inhrelid = ANY ('{0", "}')")));
+ }
+ return rangeConditions;
+}
 
     private boolean findNewOids(SourceConnection connection) throws SQLException {
         List<OidRange> ranges = filterRanges(connection, List.of(ALL_OIDS));
@@ -124,16 +137,8 @@ final class DroppedMemberFinder {
 
     /** Returns the ranges with an invisible link of an unknown relation, and forgets the relations that have none left. */
     private List<OidRange> filterRanges(SourceConnection connection, List<OidRange> ranges) throws SQLException {
-        List<String> conditions = new ArrayList<>();
-        for (OidRange range : ranges) {
-            // The total comes first, so a concurrent VACUUM can only raise the difference.
-            conditions.add("inhrelid BETWEEN '%d' AND '%d'".formatted(range.first, range.first + range.size - 1));
-            conditions.add(getKnownOids(range).stream()
-                    .map(oid -> "," + oid)
-                    .collect(Collectors.joining("", "inhrelid = ANY ('{0", "}')")));
-        }
         Iterator<Long> counts =
-                InheritanceIndexes.countInvisibleRows(connection, conditions).iterator();
+                InheritanceIndexes.countInvisibleRows(connection, listConditions(ranges)).iterator();
         List<OidRange> matches = new ArrayList<>();
         for (OidRange range : ranges) {
             long totalCount = counts.next();

@@ -1,5 +1,7 @@
 package io.livemirror.connector.postgres.source;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import io.livemirror.connector.runtime.session.ServerClock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -18,9 +20,26 @@ public final class HeartbeatEmitter {
     /** The first round trips of a connection are slow, which would look like skew. */
     private static final int INITIAL_SAMPLE_COUNT = 4;
 
-    private final SourceConnection connection;
+    /** A copy of the cluster recognizes a slot that is in use by its advance within a second; see {@link ReplicationSlot}. */
+private static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+/** The stream has applied the WAL up to {@code lsn}, and the DDL that {@code snapshotText} includes. */
+public record StreamState(long lsn, String snapshotText) {}
+
+private record Sample(long micros, boolean isWritten) {}
+
+/** A stream that needs no written heartbeat while the server still has its state. No method blocks. */
+public interface IdleStream {
+ /** Returns null if the next heartbeat must be written. */
+ @Nullable StreamState findState();
+
+ /** Records that the server still had {@code state} at its time {@code micros}. */
+ void recordIdleTime(StreamState state, long micros);
+}
+
+private final SourceConnection connection;
     private final ServerClock clock;
-    private final long intervalNanos;
+    private final long intervalNanos; private long writtenNanos = System.nanoTime();
 
     public HeartbeatEmitter(SourceConnection connection, ReplicationSlot slot, long intervalNanos, ServerClock clock)
             throws SQLException {
@@ -31,19 +50,23 @@ public final class HeartbeatEmitter {
         String arguments = connection.getMajorVersion() >= 17 ? "false, %s, true" : "true, %s";
         // The prefix is a secret, and other roles can see the text of a statement.
         connection.queryText("SELECT set_config('livemirror.prefix', ?, false)", slot.heartbeatPrefix());
-        connection.execute("PREPARE heartbeat AS SELECT " + MICROSECONDS + ", pg_logical_emit_message("
-                + arguments.formatted("current_setting('livemirror.prefix'), " + MICROSECONDS) + ")");
+        // With synchronized_standby_slots, a former primary sends no written heartbeat, which keeps it from looking fresh.
+connection.execute("""
+  PREPARE heartbeat (pg_lsn, text) AS SELECT %s,
+      CASE WHEN pg_current_wal_insert_lsn() <> $1 OR pg_current_snapshot()::text <> $2 OR current_setting('synchronized_standby_slots', true) <> ''
+      THEN pg_logical_emit_message(%s) END""".formatted(MICROSECONDS, arguments.formatted("current_setting('livemirror.prefix'), " + MICROSECONDS)));
         for (int count = 0; count < INITIAL_SAMPLE_COUNT; count++) {
-            sampleClock("SELECT " + MICROSECONDS);
+            sampleClock("SELECT " + MICROSECONDS + ", NULL");
         }
     }
 
-    /** Runs {@code sql}, whose first value is the server's time. */
-    private void sampleClock(String sql) throws SQLException {
-        long sentMicros = System.nanoTime() / 1000;
-        long serverMicros = Long.parseLong(connection.queryText(sql));
-        clock.addSample(sentMicros, serverMicros, System.nanoTime() / 1000);
-    }
+    /** Runs {@code sql}, whose values are the server's time and the position of a written heartbeat. */
+private Sample sampleClock(String sql) throws SQLException {
+ long sentMicros = System.nanoTime() / 1000;
+ Sample sample = connection.queryRows(sql, row -> new Sample(Long.parseLong(row.getString(1)), row.getString(2) != null)).getFirst();
+ clock.addSample(sentMicros, sample.micros, System.nanoTime() / 1000);
+ return sample;
+}
 
     public static long readClockMicros(SourceConnection connection) throws SQLException {
         return checkTimestamp(Long.parseLong(connection.queryText("SELECT " + MICROSECONDS)));
@@ -61,9 +84,11 @@ public final class HeartbeatEmitter {
     }
 
     /** Runs for at least {@code durationNanos}, and returns when the next heartbeat is due. */
-    public void emitHeartbeats(long durationNanos) throws SQLException {
+    public void emitHeartbeats(long durationNanos, IdleStream stream) throws SQLException {
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < durationNanos; ) {
-            sampleClock("EXECUTE heartbeat");
+            StreamState state = System.nanoTime() - writtenNanos < MAX_WRITE_INTERVAL_NANOS ? stream.findState() : null;
+Sample sample = sampleClock(state == null ? "EXECUTE heartbeat ('0/0', '')" : "EXECUTE heartbeat ('" + ReplicationSlot.formatLsn(state.lsn) + "', '" + state.snapshotText + "')");
+if (sample.isWritten) { writtenNanos = System.nanoTime(); } else if (state != null) { stream.recordIdleTime(state, checkTimestamp(sample.micros)); }
             // The snapshot is the oldest heartbeat of all sources, so they all write theirs at the same times.
             LockSupport.parkNanos(intervalNanos - Clock.SYSTEM.getWallMicros() * 1000 % intervalNanos);
         }

@@ -31,11 +31,8 @@ final class InheritanceIndexes {
         for (List<String> group : conditions.stream()
                 .gather(Gatherers.windowFixed(MAX_CONDITION_COUNT))
                 .toList()) {
-            String query = group.stream()
-                    .map(condition -> "SELECT inhseqno FROM pg_inherits WHERE " + condition)
-                    .collect(Collectors.joining(
-                            " UNION ALL ", "EXPLAIN (ANALYZE, TIMING off, BUFFERS off, COSTS off, FORMAT JSON) ", ""));
-            for (JsonNode scan : parsePlan(connection.queryScript(SCRIPT.formatted(true, false, query)))
+            
+            for (JsonNode scan : parsePlan(connection.queryScript(formatCountScript(group)))
                     .findParents("Recheck Cond")) {
                 counts.add(scan.at("/Plans/0/Actual Rows").asLong()
                         - scan.path("Actual Rows").asLong());
@@ -48,7 +45,12 @@ final class InheritanceIndexes {
         return counts;
     }
 
-    /** Returns the number of invisible versions with each of {@code oids} in {@code columnName}, unless it is 0. */
+    static String formatCountScript(List<String> conditions) {
+ return SCRIPT.formatted(true, false, conditions.stream().map(condition -> "SELECT inhseqno FROM pg_inherits WHERE " + condition)
+  .collect(Collectors.joining(" UNION ALL ", "EXPLAIN (ANALYZE, TIMING off, BUFFERS off, COSTS off, FORMAT JSON) ", "")));
+}
+
+/** Returns the number of invisible versions with each of {@code oids} in {@code columnName}, unless it is 0. */
     static Map<Long, Long> countLinks(SourceConnection connection, String columnName, long[] oids) throws SQLException {
         List<Long> counts = countInvisibleRows(
                 connection,

@@ -1,5 +1,8 @@
 package io.livemirror.connector.postgres.source;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.TreeMap;
 import io.livemirror.core.error.SqlState;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,9 +22,11 @@ final class PrimarySelector {
         Backend connectToHost(String host) throws SQLException;
     }
 
-    private PrimarySelector() {}
+    @FunctionalInterface interface TimelineReader { int readTimeline(String host) throws SQLException; }
 
-    static Backend selectBackend(List<String> hosts, HostConnector connector) throws SQLException {
+private PrimarySelector() {}
+
+    static Backend selectBackend(List<String> hosts, HostConnector connector, TimelineReader timelines) throws SQLException {
         if (hosts.size() == 1) {
             return connector.connectToHost(hosts.getFirst());
         }
@@ -42,21 +47,24 @@ final class PrimarySelector {
         var _ = CompletableFuture.allOf(attempts.toArray(CompletableFuture[]::new))
                 .handle((_, _) -> decision.complete(true));
         decision.join();
-        Backend best = attempts.stream()
-                .filter(attempt -> attempt.state() == CompletableFuture.State.SUCCESS)
-                .map(CompletableFuture::resultNow)
-                .max(Comparator.comparingLong(Backend::timeline))
-                .orElseThrow(() -> combineFailures(
-                        attempts.stream().map(CompletableFuture::exceptionNow).toList()));
-        for (CompletableFuture<Backend> attempt : attempts) {
-            var _ = attempt.thenAccept(backend -> {
-                if (!backend.equals(best)) {
-                    backend.connection().close();
-                }
-            });
-        }
-        return best;
-    }
+        CompletableFuture<@Nullable Backend> selection = new CompletableFuture<>();
+for (CompletableFuture<Backend> attempt : attempts) {
+ var _ = attempt.thenAcceptBoth(selection, (backend, best) -> { if (!backend.equals(best)) { backend.connection().close(); } });
+}
+List<Backend> primaries = attempts.stream().filter(attempt -> attempt.state() == CompletableFuture.State.SUCCESS).map(CompletableFuture::resultNow).toList();
+if (primaries.isEmpty()) { throw combineFailures(attempts.stream().map(CompletableFuture::exceptionNow).toList()); }
+Backend best = null;
+try {
+ best = primaries.size() == 1 ? primaries.getFirst() : selectByTimeline(primaries, timelines);
+ return best;
+} finally { selection.complete(best); }
+}
+
+private static Backend selectByTimeline(List<Backend> primaries, TimelineReader timelines) throws SQLException {
+ TreeMap<Integer, Backend> primariesByTimeline = new TreeMap<>();
+ for (Backend primary : primaries) { primariesByTimeline.putIfAbsent(timelines.readTimeline(primary.host()), primary); }
+ return Objects.requireNonNull(primariesByTimeline.lastEntry()).getValue();
+}
 
     /** Keeps the SQLSTATE of a server that has answered, such as that of a wrong password. */
     private static SQLException combineFailures(List<Throwable> failures) {

@@ -45,13 +45,7 @@ public final class SessionConnections {
         } else if (!backend.hasSameServer(expected)) {
             backend.connection().close();
             SQLException failure = new SQLException(
-                    "host %s has restarted or leads to several servers: a connection reached timeline %d, started at %s, after one had reached timeline %d, started at %s"
-                            .formatted(
-                                    expected.host(),
-                                    backend.timeline(),
-                                    backend.startTime(),
-                                    expected.timeline(),
-                                    expected.startTime()),
+                    "host %s has restarted or leads to several servers: a connection reached %s, after one had reached %s".formatted(expected.host(), backend.describeServer(), expected.describeServer()),
                     SqlState.CONNECTION_FAILURE.getCode());
             mismatchListener.accept(failure);
             throw failure;

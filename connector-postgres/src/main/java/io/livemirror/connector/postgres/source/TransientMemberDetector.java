@@ -51,7 +51,10 @@ public final class TransientMemberDetector {
         this.slotName = slotName;
     }
 
-    /** Takes each of a session's readings in order. */
+    /** Makes the first query of the next reading also run the usual ones of {@link #detectMembers}. */
+public void prefetchQueries(SourceConnection connection) { connection.prefetchScripts(droppedMembers.listFirstScripts()); }
+
+/** Takes each of a session's readings in order. */
     public List<Detection> detectMembers(SourceConnection connection, Publication publication) throws SQLException {
         CatalogVersion version = publication.version();
         List<Detection> detections = new ArrayList<>();

@@ -117,7 +117,10 @@ public final class LogWriter implements IngestListener, AutoCloseable {
         timestampMicros = micros;
     }
 
-    boolean isInTransaction() {
+    /** Returns the sequence of the last transaction that was begun. */
+public long getSequence() { return sequence; }
+
+boolean isInTransaction() {
         return builder.isInTransaction();
     }
 
