@@ -73,49 +73,57 @@ class SourceFailureTest extends MirrorTestBase {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"SELECT", "UPDATE item SET note = 'lost'", "ALTER TABLE item DROP note"})
-void promotedStandbyMayLackOnlyHeartbeats(String lostStatement) throws Exception {
- try (TestPostgres server = new TestPostgres()) {
-  Shard primary = Shard.create(server, "failover");
-  primary.execute(CREATE_TABLE);
-  cluster.execute(primary.formatCreateSource());
-  assertEqualAfterLoad(primary, "TABLE item");
-  try (Standby standby = new Standby(server, primary.name())) {
-   standby.disconnectWithSlot();
-   primary.execute("ALTER SYSTEM RESET synchronized_standby_slots", "SELECT pg_reload_conf()", lostStatement);
-   for (int count = 0; count < 3; count++) { primary.execute("SELECT pg_current_xact_id()"); assertEqualNow(primary, "TABLE item"); }
-   try (TestPostgres promotedServer = standby.promote()) {
-    Shard promoted = new Shard(promotedServer.getPort(), primary.name());
-    promoted.execute("INSERT INTO item VALUES (2, 'promoted')");
-    cluster.execute("ALTER SOURCE failover CONNECTION '%s'".formatted(promoted.formatUrl()));
-    if (lostStatement.equals("SELECT")) {
-     assertEqualNow(promoted, "TABLE item");
-     promoted.execute("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots", "DELETE FROM item WHERE id = 1");
-     assertEqualNow(promoted, "TABLE item");
-    } else {
-     waitUntil(() -> assertThat(queryStatus(promoted, "error")).contains("diverged", "RELOAD"));
+    @ValueSource(strings = {"SELECT", "UPDATE item SET note = 'lost'", "ALTER TABLE item DROP note"})
+    void promotedStandbyMayLackOnlyHeartbeats(String lostStatement) throws Exception {
+        try (TestPostgres server = new TestPostgres()) {
+            Shard primary = Shard.create(server, "failover");
+            primary.execute(CREATE_TABLE);
+            cluster.execute(primary.formatCreateSource());
+            assertEqualAfterLoad(primary, "TABLE item");
+            try (Standby standby = new Standby(server, primary.name())) {
+                standby.disconnectWithSlot();
+                primary.execute(
+                        "ALTER SYSTEM RESET synchronized_standby_slots", "SELECT pg_reload_conf()", lostStatement);
+                for (int count = 0; count < 3; count++) {
+                    primary.execute("SELECT pg_current_xact_id()");
+                    assertEqualNow(primary, "TABLE item");
+                }
+                try (TestPostgres promotedServer = standby.promote()) {
+                    Shard promoted = new Shard(promotedServer.getPort(), primary.name());
+                    promoted.execute("INSERT INTO item VALUES (2, 'promoted')");
+                    cluster.execute("ALTER SOURCE failover CONNECTION '%s'".formatted(promoted.formatUrl()));
+                    if (lostStatement.equals("SELECT")) {
+                        assertEqualNow(promoted, "TABLE item");
+                        promoted.execute(
+                                "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots",
+                                "DELETE FROM item WHERE id = 1");
+                        assertEqualNow(promoted, "TABLE item");
+                    } else {
+                        waitUntil(
+                                () -> assertThat(queryStatus(promoted, "error")).contains("diverged", "RELOAD"));
+                    }
+                }
+            }
+        }
     }
-   }
-  }
- }
-}
 
-@ParameterizedTest
-@ValueSource(ints = {15, 18})
-void idleSourceStaysFreshWithoutNewWal(int version) throws Exception {
- startMirroring(version);
- waitUntil(() -> {
-  List<String> lsn = shard.queryRows("SELECT pg_current_wal_insert_lsn()");
-  assertEqualNow(shard, "TABLE item");
-  assertThat(shard.queryRows("SELECT pg_current_wal_insert_lsn()")).isEqualTo(lsn);
- });
- for (String statement : List.of("ALTER TABLE item ADD rating int DEFAULT 5", "SET synchronous_commit = off; DELETE FROM item")) {
-  shard.execute(statement);
-  assertEqualNow(shard, "TABLE item");
- }
-}
+    @ParameterizedTest
+    @ValueSource(ints = {15, 18})
+    void idleSourceStaysFreshWithoutNewWal(int version) throws Exception {
+        startMirroring(version);
+        waitUntil(() -> {
+            List<String> lsn = shard.queryRows("SELECT pg_current_wal_insert_lsn()");
+            assertEqualNow(shard, "TABLE item");
+            assertThat(shard.queryRows("SELECT pg_current_wal_insert_lsn()")).isEqualTo(lsn);
+        });
+        for (String statement : List.of(
+                "ALTER TABLE item ADD rating int DEFAULT 5", "SET synchronous_commit = off; DELETE FROM item")) {
+            shard.execute(statement);
+            assertEqualNow(shard, "TABLE item");
+        }
+    }
 
-@Test
+    @Test
     void enumValueThatTakesTheOidOfALostOneIsNoRename() throws Exception {
         TestPostgres server = startMirroring(TestPostgres.NEWEST_VERSION);
         shard.execute("CREATE TYPE status AS ENUM ('open'); ALTER TABLE item ADD status status");

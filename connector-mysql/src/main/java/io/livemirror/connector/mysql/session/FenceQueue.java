@@ -1,12 +1,12 @@
 package io.livemirror.connector.mysql.session;
 
-import io.livemirror.core.time.Clock;
 import io.livemirror.connector.mysql.binlog.BinlogReader;
 import io.livemirror.connector.mysql.client.MysqlConnection;
 import io.livemirror.connector.mysql.client.MysqlServer;
 import io.livemirror.connector.runtime.session.FollowedTables;
 import io.livemirror.connector.runtime.session.ServerClock;
 import io.livemirror.connector.runtime.session.SessionScope;
+import io.livemirror.core.time.Clock;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -74,8 +74,9 @@ final class FenceQueue {
                 checkedNanos = sentNanos;
             }
             // The snapshot is the oldest watermark of all sources, so they all read their clocks at the same times.
-long intervalMicros = context.source().options().heartbeatIntervalMicros();
-if (requests.tryAcquire(intervalMicros - Clock.SYSTEM.getWallMicros() % intervalMicros, TimeUnit.MICROSECONDS)) {
+            long intervalMicros = context.source().options().heartbeatIntervalMicros();
+            if (requests.tryAcquire(
+                    intervalMicros - Clock.SYSTEM.getWallMicros() % intervalMicros, TimeUnit.MICROSECONDS)) {
                 requests.drainPermits();
             }
         }

@@ -1,54 +1,74 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+import io.livemirror.connector.postgres.source.HeartbeatEmitter.StreamState;
+import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.session.SessionScope;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import io.livemirror.connector.runtime.session.SessionScope;
-import io.livemirror.connector.runtime.session.FollowedTables;
-import io.livemirror.connector.postgres.source.HeartbeatEmitter.StreamState;
-import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+
 /** Advances the watermark of a server that has written no WAL since the last heartbeat, without writing any or reading its catalog. */
 final class IdleWatermark implements HeartbeatEmitter.IdleStream {
- private record IdleTime(StreamState state, long micros) {}
+    private record IdleTime(StreamState state, long micros) {}
 
- private final FollowedTables tables;
- private final SchemaWatcher watcher;
- private final BlockingQueue<IdleTime> idleTimes = new ArrayBlockingQueue<>(1);
+    private final FollowedTables tables;
+    private final SchemaWatcher watcher;
+    private final BlockingQueue<IdleTime> idleTimes = new ArrayBlockingQueue<>(1);
 
- /** The position and the tables' revision after the last written heartbeat. The tables' lock guards both. */
- private long heartbeatLsn = -1;
+    /** The position and the tables' revision after the last written heartbeat. The tables' lock guards both. */
+    private long heartbeatLsn = -1;
 
- private long heartbeatRevision;
+    private long heartbeatRevision;
 
- IdleWatermark(FollowedTables tables, SchemaWatcher watcher) { this.tables = tables; this.watcher = watcher; }
+    IdleWatermark(FollowedTables tables, SchemaWatcher watcher) {
+        this.tables = tables;
+        this.watcher = watcher;
+    }
 
- void recordHeartbeat(long lsn) { heartbeatLsn = lsn; heartbeatRevision = tables.getRevision(); }
+    void recordHeartbeat(long lsn) {
+        heartbeatLsn = lsn;
+        heartbeatRevision = tables.getRevision();
+    }
 
- /** The stream holds the lock until the next written heartbeat, so its emitter must not wait for that. */
- @Override
- public @Nullable StreamState findState() {
-  if (!tables.lock.tryLock()) { return null; }
-  try {
-   String snapshotText = watcher.findSettledSnapshot();
-   return snapshotText != null && tables.log.getPosition().offset() == heartbeatLsn && tables.getRevision() == heartbeatRevision ? new StreamState(heartbeatLsn, snapshotText) : null;
-  } finally { tables.lock.unlock(); }
- }
+    /** The stream holds the lock until the next written heartbeat, so its emitter must not wait for that. */
+    @Override
+    public @Nullable StreamState findState() {
+        if (!tables.lock.tryLock()) {
+            return null;
+        }
+        try {
+            String snapshotText = watcher.findSettledSnapshot();
+            return snapshotText != null
+                            && tables.log.getPosition().offset() == heartbeatLsn
+                            && tables.getRevision() == heartbeatRevision
+                    ? new StreamState(heartbeatLsn, snapshotText)
+                    : null;
+        } finally {
+            tables.lock.unlock();
+        }
+    }
 
- @Override
- public void recordIdleTime(StreamState state, long micros) { idleTimes.offer(new IdleTime(state, micros)); }
+    @Override
+    public void recordIdleTime(StreamState state, long micros) {
+        idleTimes.offer(new IdleTime(state, micros));
+    }
 
- /** Runs until the session ends, and calls {@code listener} after each idle time. */
- void advanceWatermarks(SessionScope scope, SessionScope.Task listener) throws Exception {
-  while (true) {
-   scope.requireActive();
-   IdleTime idle = idleTimes.poll(1, TimeUnit.SECONDS);
-   if (idle != null) {
-    tables.runLocked(scope, () -> {
-     if (idle.state.equals(findState())) { tables.advanceTo(tables.getStreamOffset(), idle.micros); tables.sendHeartbeat(idle.micros); }
-    });
-    listener.run();
-   }
-  }
- }
+    /** Runs until the session ends, and calls {@code listener} after each idle time. */
+    void advanceWatermarks(SessionScope scope, SessionScope.Task listener) throws Exception {
+        while (true) {
+            scope.requireActive();
+            IdleTime idle = idleTimes.poll(1, TimeUnit.SECONDS);
+            if (idle != null) {
+                tables.runLocked(scope, () -> {
+                    if (idle.state.equals(findState())) {
+                        tables.advanceTo(tables.getStreamOffset(), idle.micros);
+                        tables.sendHeartbeat(idle.micros);
+                    }
+                });
+                listener.run();
+            }
+        }
+    }
 }

@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres.session;
 
-import java.util.Objects;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.connector.postgres.schema.TextColumnMigration;
@@ -16,6 +15,7 @@ import io.livemirror.connector.runtime.session.LogWriter;
 import io.livemirror.connector.runtime.session.SessionScope;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ final class PostgresSession implements DatabaseSession {
     private final CountDownLatch streamOpened = new CountDownLatch(1);
     private volatile @Nullable StreamOpener opener;
     private volatile @Nullable ReplicationStream stream;
-    private volatile @Nullable String standbyProblem; private volatile HeartbeatEmitter.@Nullable IdleStream idleStream;
+    private volatile @Nullable String standbyProblem;
+    private volatile HeartbeatEmitter.@Nullable IdleStream idleStream;
 
     PostgresSession(PostgresContext context, SessionScope scope, boolean isSlotUndecodable) {
         this.context = context;
@@ -54,7 +55,10 @@ final class PostgresSession implements DatabaseSession {
                 ServerIdentity.fromState(start.state()).timeline()
                         != start.identity().timeline(),
                 ServerIdentity.readStartMicros(control),
-                tables -> new PostgresStream(context, scope, control, start, tables, idle -> { idleStream = idle; streamOpened.countDown(); }));
+                tables -> new PostgresStream(context, scope, control, start, tables, idle -> {
+                    idleStream = idle;
+                    streamOpened.countDown();
+                }));
     }
 
     @Override

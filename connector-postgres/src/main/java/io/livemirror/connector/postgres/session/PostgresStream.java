@@ -1,9 +1,7 @@
 package io.livemirror.connector.postgres.session;
 
 import io.livemirror.cluster.source.SenderPosition;
-import io.livemirror.connector.runtime.session.LogWriter;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
-import java.util.function.Consumer;
 import io.livemirror.connector.postgres.source.PositionReporter;
 import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.connector.postgres.source.SourceConnection;
@@ -11,20 +9,25 @@ import io.livemirror.connector.runtime.read.TableReader;
 import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.session.FollowedTables;
 import io.livemirror.connector.runtime.session.LoadingStream;
+import io.livemirror.connector.runtime.session.LogWriter;
 import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** A slot's stream, and the readings of the catalog that supply the DDL which it omits. */
 final class PostgresStream implements LoadingStream {
     private final PostgresContext context;
     private final ReplicationStream stream;
-    private final String publicationName; private final LogWriter log; private final SenderPosition inheritedPosition;
+    private final String publicationName;
+    private final LogWriter log;
+    private final SenderPosition inheritedPosition;
     private final SchemaWatcher watcher;
     private final StreamApplier applier;
-    private final SessionScope scope; private final Consumer<HeartbeatEmitter.IdleStream> heartbeatStarter;
+    private final SessionScope scope;
+    private final Consumer<HeartbeatEmitter.IdleStream> heartbeatStarter;
     private final LoadConnection.Cache loadConnections;
 
     PostgresStream(
@@ -33,7 +36,11 @@ final class PostgresStream implements LoadingStream {
             SourceConnection control,
             StreamOpener.Start start,
             FollowedTables tables,
-            Consumer<HeartbeatEmitter.IdleStream> heartbeatStarter) { this.scope = scope; log = tables.log; inheritedPosition = start.position().equals(log.getSavedPosition()) ? SenderPosition.NONE : log.getSavedPosition();
+            Consumer<HeartbeatEmitter.IdleStream> heartbeatStarter) {
+        this.scope = scope;
+        log = tables.log;
+        inheritedPosition =
+                start.position().equals(log.getSavedPosition()) ? SenderPosition.NONE : log.getSavedPosition();
         this.context = context;
         this.heartbeatStarter = heartbeatStarter;
         stream = start.stream();
@@ -46,8 +53,11 @@ final class PostgresStream implements LoadingStream {
     @Override
     public void applyChanges() throws SQLException, IOException, InterruptedException {
         heartbeatStarter.accept(applier.idleWatermark);
-// pg_upgrade refuses a slot with an unconfirmed heartbeat, so an idle stream confirms at once.
-scope.startThread(context.source().formatThreadName("idle"), () -> applier.idleWatermark.advanceWatermarks(scope, () -> stream.confirmNewPosition(getConfirmableLsn(0))));
+        // pg_upgrade refuses a slot with an unconfirmed heartbeat, so an idle stream confirms at once.
+        scope.startThread(
+                context.source().formatThreadName("idle"),
+                () -> applier.idleWatermark.advanceWatermarks(
+                        scope, () -> stream.confirmNewPosition(getConfirmableLsn(0))));
         applier.applyStream();
     }
 
@@ -75,7 +85,11 @@ scope.startThread(context.source().formatThreadName("idle"), () -> applier.idleW
 
     @Override
     public void confirmPositions(LongSupplier confirmableOffset) throws SQLException, InterruptedException {
-        PositionReporter.reportPositions(context.connections(), stream, () -> getConfirmableLsn(confirmableOffset.getAsLong()), watcher::getAwaitedXid);
+        PositionReporter.reportPositions(
+                context.connections(),
+                stream,
+                () -> getConfirmableLsn(confirmableOffset.getAsLong()),
+                watcher::getAwaitedXid);
     }
 
     @Override
@@ -83,8 +97,12 @@ scope.startThread(context.source().formatThreadName("idle"), () -> applier.idleW
         return watcher.measureRetainedBytes();
     }
 
-/** A node below feature level 3 needs the slot behind the saved position, at {@code earlierLsn}. */
-private long getConfirmableLsn(long earlierLsn) { SenderPosition saved = log.getSavedPosition();
-// The position that an earlier session has saved can belong to another slot or timeline.
-return context.source().hasFeatureLevel3() ? (saved.equals(inheritedPosition) ? 0 : saved.offset()) : earlierLsn; }
+    /** A node below feature level 3 needs the slot behind the saved position, at {@code earlierLsn}. */
+    private long getConfirmableLsn(long earlierLsn) {
+        SenderPosition saved = log.getSavedPosition();
+        // The position that an earlier session has saved can belong to another slot or timeline.
+        return context.source().hasFeatureLevel3()
+                ? (saved.equals(inheritedPosition) ? 0 : saved.offset())
+                : earlierLsn;
+    }
 }

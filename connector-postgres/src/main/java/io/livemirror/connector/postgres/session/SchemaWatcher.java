@@ -253,14 +253,22 @@ final class SchemaWatcher {
     }
 
     /** Returns the snapshot of the applied reading, or null if a heartbeat would find work even without new DDL. The caller holds the lock. */
-@Nullable String findSettledSnapshot() {
- return applied != null && isAheadOfStream() && !needsReconciliation() && getChangeLsn() <= tables.log.getPosition().offset() ? applied.publication.version().snapshotText() : null;
-}
+    @Nullable
+    String findSettledSnapshot() {
+        return applied != null
+                        && isAheadOfStream()
+                        && !needsReconciliation()
+                        && getChangeLsn() <= tables.log.getPosition().offset()
+                ? applied.publication.version().snapshotText()
+                : null;
+    }
 
-/** Returns a position after all DDL that the mappings have. The caller holds the lock. */
-long getChangeLsn() { return changeLsn; }
+    /** Returns a position after all DDL that the mappings have. The caller holds the lock. */
+    long getChangeLsn() {
+        return changeLsn;
+    }
 
-long measureRetainedBytes() throws SQLException {
+    long measureRetainedBytes() throws SQLException {
         synchronized (connection) {
             long byteCount = context.slot().measureRetainedBytes(connection);
             ReplicationSlot.shortenRestart(connection, byteCount);
@@ -317,7 +325,8 @@ long measureRetainedBytes() throws SQLException {
 
     private Reading readPublication() throws SQLException {
         synchronized (connection) {
-            memberDetector.prefetchQueries(connection); latest = new Reading(++readCount, reader.readPublication());
+            memberDetector.prefetchQueries(connection);
+            latest = new Reading(++readCount, reader.readPublication());
             detections.addAll(memberDetector.detectMembers(connection, latest.publication));
             return latest;
         }
@@ -329,9 +338,12 @@ long measureRetainedBytes() throws SQLException {
         }
     }
 
-    private boolean needsReconciliation() { return tables.needsReconciliation() || context.source().catalogs().getCatalog().definitionVersion() != appliedCatalogVersion; }
+    private boolean needsReconciliation() {
+        return tables.needsReconciliation()
+                || context.source().catalogs().getCatalog().definitionVersion() != appliedCatalogVersion;
+    }
 
-/** Returns whether the mappings include all DDL that the session has streamed. */
+    /** Returns whether the mappings include all DDL that the session has streamed. */
     private boolean isAheadOfStream() {
         return applied == null || (checked != null && applied.number == checked.number && !isCheckDue);
     }

@@ -1,8 +1,8 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.source.HeartbeatFingerprint;
 import io.livemirror.connector.postgres.decode.MessageFields;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+import io.livemirror.connector.postgres.source.HeartbeatFingerprint;
 import io.livemirror.connector.postgres.source.ReplicationStream;
 import io.livemirror.connector.runtime.session.FollowedTables;
 import io.livemirror.connector.runtime.session.SessionScope;
@@ -21,7 +21,8 @@ final class StreamApplier {
     private static final long NO_HEARTBEAT = Long.MIN_VALUE;
     final IdleWatermark idleWatermark;
 
-private final PostgresContext context; private final String heartbeatPrefix;
+    private final PostgresContext context;
+    private final String heartbeatPrefix;
     private final FollowedTables tables;
     private final SchemaWatcher watcher;
     private final SessionScope scope;
@@ -31,11 +32,11 @@ private final PostgresContext context; private final String heartbeatPrefix;
     private int xid;
     private long pendingHeartbeatMicros = NO_HEARTBEAT;
 
-/** The last boundary that rows or definitions of the mirror can depend on, and the log's sequence and the tables' revision there. */
-private long effectLsn;
+    /** The last boundary that rows or definitions of the mirror can depend on, and the log's sequence and the tables' revision there. */
+    private long effectLsn;
 
-private long effectSequence = -1;
-private long effectRevision;
+    private long effectSequence = -1;
+    private long effectRevision;
 
     StreamApplier(
             PostgresContext context,
@@ -44,7 +45,9 @@ private long effectRevision;
             SessionScope scope,
             ReplicationStream stream) {
         this.heartbeatPrefix = context.slot().heartbeatPrefix();
-        this.tables = tables; this.context = context; idleWatermark = new IdleWatermark(tables, watcher);
+        this.tables = tables;
+        this.context = context;
+        idleWatermark = new IdleWatermark(tables, watcher);
         this.watcher = watcher;
         this.scope = scope;
         this.stream = stream;
@@ -73,16 +76,23 @@ private long effectRevision;
     }
 
     /** Returns what the position at the boundary {@code lsn} saves, which the stream is committing. */
-int getFingerprint(long lsn) {
- int checksum = stream.getFingerprint(lsn);
- boolean isHeartbeat = pendingHeartbeatMicros != NO_HEARTBEAT;
- if (!isHeartbeat || effectSequence != tables.log.getSequence() || effectRevision != tables.getRevision() || effectLsn < watcher.getChangeLsn()) {
-  effectLsn = lsn; effectSequence = tables.log.getSequence(); effectRevision = tables.getRevision();
- }
- return effectLsn < lsn && context.source().hasFeatureLevel3() ? HeartbeatFingerprint.encode(checksum, lsn - effectLsn) : checksum;
-}
+    int getFingerprint(long lsn) {
+        int checksum = stream.getFingerprint(lsn);
+        boolean isHeartbeat = pendingHeartbeatMicros != NO_HEARTBEAT;
+        if (!isHeartbeat
+                || effectSequence != tables.log.getSequence()
+                || effectRevision != tables.getRevision()
+                || effectLsn < watcher.getChangeLsn()) {
+            effectLsn = lsn;
+            effectSequence = tables.log.getSequence();
+            effectRevision = tables.getRevision();
+        }
+        return effectLsn < lsn && context.source().hasFeatureLevel3()
+                ? HeartbeatFingerprint.encode(checksum, lsn - effectLsn)
+                : checksum;
+    }
 
-/** Returns whether the message completed a heartbeat. */
+    /** Returns whether the message completed a heartbeat. */
     private boolean applyMessage(ByteBuffer message) throws SQLException, IOException, InterruptedException {
         byte type = message.get();
         switch (type) {
@@ -141,7 +151,8 @@ int getFingerprint(long lsn) {
             return false;
         }
         tables.sendHeartbeat(pendingHeartbeatMicros);
-        router.recordHeartbeat(); idleWatermark.recordHeartbeat(endLsn);
+        router.recordHeartbeat();
+        idleWatermark.recordHeartbeat(endLsn);
         pendingHeartbeatMicros = NO_HEARTBEAT;
         return true;
     }

@@ -1,10 +1,10 @@
 package io.livemirror.connector.postgres.session;
 
-import io.livemirror.connector.postgres.source.HeartbeatFingerprint;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.postgres.schema.DivergedMappings;
 import io.livemirror.connector.postgres.source.HeartbeatEmitter;
+import io.livemirror.connector.postgres.source.HeartbeatFingerprint;
 import io.livemirror.connector.postgres.source.LockWatchdog;
 import io.livemirror.connector.postgres.source.Publication;
 import io.livemirror.connector.postgres.source.ReplicationSlot;
@@ -106,7 +106,9 @@ final class StreamOpener {
             SourceConnection replication = connect(Purpose.REPLICATION);
             ServerIdentity identity = ServerIdentity.read(replication, slot);
             SenderPosition resumed = skipLostHeartbeats(replication, ServerIdentity.fromState(state), saved);
-ReplicationStream stream = resumed.equals(saved) ? resumeStream(replication, ServerIdentity.fromState(state), saved) : startStream(replication, resumed.offset());
+            ReplicationStream stream = resumed.equals(saved)
+                    ? resumeStream(replication, ServerIdentity.fromState(state), saved)
+                    : startStream(replication, resumed.offset());
             // The server decodes up to the saved position meanwhile.
             boolean isContinued = !isSlotUndecodable && checkPublication();
             skipToSavedPosition(stream, resumed);
@@ -234,15 +236,18 @@ ReplicationStream stream = resumed.equals(saved) ? resumeStream(replication, Ser
     }
 
     /** Returns the position of a promotion that has lost only heartbeats of {@code saved}, and otherwise {@code saved}. */
-private SenderPosition skipLostHeartbeats(SourceConnection replication, ServerIdentity identity, SenderPosition saved) throws SQLException {
- long dispensableBytes = HeartbeatFingerprint.getDispensableBytes(MappingStore.getFingerprint(saved.stateId()));
- long forkLsn = dispensableBytes == 0 ? 0 : identity.findForkLsn(replication);
- if (forkLsn >= saved.offset() || forkLsn < saved.offset() - dispensableBytes) { return saved; }
- slot.requireChangesAfter(control, forkLsn);
- return new SenderPosition(forkLsn, MappingStore.setFingerprint(saved.stateId(), 0));
-}
+    private SenderPosition skipLostHeartbeats(
+            SourceConnection replication, ServerIdentity identity, SenderPosition saved) throws SQLException {
+        long dispensableBytes = HeartbeatFingerprint.getDispensableBytes(MappingStore.getFingerprint(saved.stateId()));
+        long forkLsn = dispensableBytes == 0 ? 0 : identity.findForkLsn(replication);
+        if (forkLsn >= saved.offset() || forkLsn < saved.offset() - dispensableBytes) {
+            return saved;
+        }
+        slot.requireChangesAfter(control, forkLsn);
+        return new SenderPosition(forkLsn, MappingStore.setFingerprint(saved.stateId(), 0));
+    }
 
-/** A slot that the mirror has confirmed at the saved position proves the history. From an earlier one, the server sends that boundary again. */
+    /** A slot that the mirror has confirmed at the saved position proves the history. From an earlier one, the server sends that boundary again. */
     private ReplicationStream resumeStream(SourceConnection replication, ServerIdentity identity, SenderPosition saved)
             throws SQLException {
         identity.requirePosition(replication, saved.offset());
@@ -264,7 +269,9 @@ private SenderPosition skipLostHeartbeats(SourceConnection replication, ServerId
 
     private static void skipToSavedPosition(ReplicationStream stream, SenderPosition saved) throws SQLException {
         int fingerprint = MappingStore.getFingerprint(saved.stateId());
-        if (fingerprint != 0 && stream.getStartLsn() < saved.offset() && !stream.skipToBoundary(saved.offset(), fingerprint)) {
+        if (fingerprint != 0
+                && stream.getStartLsn() < saved.offset()
+                && !stream.skipToBoundary(saved.offset(), fingerprint)) {
             throw createMissingRecord(saved);
         }
     }

@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres.source;
 
-import org.jspecify.annotations.Nullable;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the parents of the relations that were dropped with a link that no reading saw. Their only trace is in {@link
@@ -38,8 +38,8 @@ final class DroppedMemberFinder {
             SELECT oid::int8, 2147483647 FROM pg_class WHERE oid >= 16384 AND (relkind IN ('i', 'I') OR relpersistence = 't')""";
 
     /** The catalog's checksum omits a relation that is unpublished at both readings. */
-    private static final String WATCHED_CHECKSUM_QUERY = "SELECT "
-            + CatalogVersion.formatChecksum("pg_attribute WHERE attrelid = ANY ('{%s}')");
+    private static final String WATCHED_CHECKSUM_QUERY =
+            "SELECT " + CatalogVersion.formatChecksum("pg_attribute WHERE attrelid = ANY ('{%s}')");
 
     private record OidRange(long first, long size) {
         Stream<OidRange> splitRange() {
@@ -79,7 +79,8 @@ final class DroppedMemberFinder {
         }
         boolean hasNewOids = findNewOids(connection);
         String previousChecksum = watchedChecksum;
-        String checksumQuery = formatChecksumQuery(); watchedChecksum = checksumQuery == null ? "" : connection.queryScript(checksumQuery);
+        String checksumQuery = formatChecksumQuery();
+        watchedChecksum = checksumQuery == null ? "" : connection.queryScript(checksumQuery);
         hasAlteredRelations = !watchedChecksum.equals(previousChecksum);
         boolean hasUnexplainedDrop = (hasNewOids || hasNewCatalog || hasAlteredRelations || !hasSeenWatched)
                 && removeDroppedOids(connection);
@@ -100,24 +101,34 @@ final class DroppedMemberFinder {
     }
 
     /** Returns the only queries of the next {@link #findParents} if no DDL precedes it. */
-List<String> listFirstScripts() {
- return !hasParents ? List.of() : Stream.concat(Stream.of(InheritanceIndexes.formatCountScript(listConditions(List.of(ALL_OIDS)))), Stream.ofNullable(formatChecksumQuery())).toList();
-}
+    List<String> listFirstScripts() {
+        return !hasParents
+                ? List.of()
+                : Stream.concat(
+                                Stream.of(InheritanceIndexes.formatCountScript(listConditions(List.of(ALL_OIDS)))),
+                                Stream.ofNullable(formatChecksumQuery()))
+                        .toList();
+    }
 
-private @Nullable String formatChecksumQuery() {
- String oids = watchedOids.stream().filter(knownOids::contains).map(String::valueOf).collect(Collectors.joining(","));
- return oids.isEmpty() ? null : WATCHED_CHECKSUM_QUERY.formatted(oids);
-}
+    private @Nullable String formatChecksumQuery() {
+        String oids = watchedOids.stream()
+                .filter(knownOids::contains)
+                .map(String::valueOf)
+                .collect(Collectors.joining(","));
+        return oids.isEmpty() ? null : WATCHED_CHECKSUM_QUERY.formatted(oids);
+    }
 
-private List<String> listConditions(List<OidRange> ranges) {
- List<String> rangeConditions = new ArrayList<>();
- for (OidRange range : ranges) {
-  // The total comes first, so a concurrent VACUUM can only raise the difference.
-  rangeConditions.add("inhrelid BETWEEN '%d' AND '%d'".formatted(range.first, range.first + range.size - 1));
-  rangeConditions.add(getKnownOids(range).stream().map(oid -> "," + oid).collect(Collectors.joining("", "inhrelid = ANY ('{0", "}')")));
- }
- return rangeConditions;
-}
+    private List<String> listConditions(List<OidRange> ranges) {
+        List<String> rangeConditions = new ArrayList<>();
+        for (OidRange range : ranges) {
+            // The total comes first, so a concurrent VACUUM can only raise the difference.
+            rangeConditions.add("inhrelid BETWEEN '%d' AND '%d'".formatted(range.first, range.first + range.size - 1));
+            rangeConditions.add(getKnownOids(range).stream()
+                    .map(oid -> "," + oid)
+                    .collect(Collectors.joining("", "inhrelid = ANY ('{0", "}')")));
+        }
+        return rangeConditions;
+    }
 
     private boolean findNewOids(SourceConnection connection) throws SQLException {
         List<OidRange> ranges = filterRanges(connection, List.of(ALL_OIDS));
@@ -137,8 +148,8 @@ private List<String> listConditions(List<OidRange> ranges) {
 
     /** Returns the ranges with an invisible link of an unknown relation, and forgets the relations that have none left. */
     private List<OidRange> filterRanges(SourceConnection connection, List<OidRange> ranges) throws SQLException {
-        Iterator<Long> counts =
-                InheritanceIndexes.countInvisibleRows(connection, listConditions(ranges)).iterator();
+        Iterator<Long> counts = InheritanceIndexes.countInvisibleRows(connection, listConditions(ranges))
+                .iterator();
         List<OidRange> matches = new ArrayList<>();
         for (OidRange range : ranges) {
             long totalCount = counts.next();

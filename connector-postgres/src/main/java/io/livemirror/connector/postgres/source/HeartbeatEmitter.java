@@ -1,14 +1,14 @@
 package io.livemirror.connector.postgres.source;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 import io.livemirror.connector.runtime.session.ServerClock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the source's clock into its WAL. When such a message arrives, so has every transaction that committed before it. */
 public final class HeartbeatEmitter {
@@ -21,25 +21,27 @@ public final class HeartbeatEmitter {
     private static final int INITIAL_SAMPLE_COUNT = 4;
 
     /** A copy of the cluster recognizes a slot that is in use by its advance within a second; see {@link ReplicationSlot}. */
-private static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-/** The stream has applied the WAL up to {@code lsn}, and the DDL that {@code snapshotText} includes. */
-public record StreamState(long lsn, String snapshotText) {}
+    /** The stream has applied the WAL up to {@code lsn}, and the DDL that {@code snapshotText} includes. */
+    public record StreamState(long lsn, String snapshotText) {}
 
-private record Sample(long micros, boolean isWritten) {}
+    private record Sample(long micros, boolean isWritten) {}
 
-/** A stream that needs no written heartbeat while the server still has its state. No method blocks. */
-public interface IdleStream {
- /** Returns null if the next heartbeat must be written. */
- @Nullable StreamState findState();
+    /** A stream that needs no written heartbeat while the server still has its state. No method blocks. */
+    public interface IdleStream {
+        /** Returns null if the next heartbeat must be written. */
+        @Nullable
+        StreamState findState();
 
- /** Records that the server still had {@code state} at its time {@code micros}. */
- void recordIdleTime(StreamState state, long micros);
-}
+        /** Records that the server still had {@code state} at its time {@code micros}. */
+        void recordIdleTime(StreamState state, long micros);
+    }
 
-private final SourceConnection connection;
+    private final SourceConnection connection;
     private final ServerClock clock;
-    private final long intervalNanos; private long writtenNanos = System.nanoTime();
+    private final long intervalNanos;
+    private long writtenNanos = System.nanoTime();
 
     public HeartbeatEmitter(SourceConnection connection, ReplicationSlot slot, long intervalNanos, ServerClock clock)
             throws SQLException {
@@ -50,23 +52,27 @@ private final SourceConnection connection;
         String arguments = connection.getMajorVersion() >= 17 ? "false, %s, true" : "true, %s";
         // The prefix is a secret, and other roles can see the text of a statement.
         connection.queryText("SELECT set_config('livemirror.prefix', ?, false)", slot.heartbeatPrefix());
-        // With synchronized_standby_slots, a former primary sends no written heartbeat, which keeps it from looking fresh.
-connection.execute("""
+        // With synchronized_standby_slots, a former primary sends no written heartbeat, which keeps it from looking
+        // fresh.
+        connection.execute("""
   PREPARE heartbeat (pg_lsn, text) AS SELECT %s,
       CASE WHEN pg_current_wal_insert_lsn() <> $1 OR pg_current_snapshot()::text <> $2 OR current_setting('synchronized_standby_slots', true) <> ''
-      THEN pg_logical_emit_message(%s) END""".formatted(MICROSECONDS, arguments.formatted("current_setting('livemirror.prefix'), " + MICROSECONDS)));
+      THEN pg_logical_emit_message(%s) END""".formatted(
+                        MICROSECONDS, arguments.formatted("current_setting('livemirror.prefix'), " + MICROSECONDS)));
         for (int count = 0; count < INITIAL_SAMPLE_COUNT; count++) {
             sampleClock("SELECT " + MICROSECONDS + ", NULL");
         }
     }
 
     /** Runs {@code sql}, whose values are the server's time and the position of a written heartbeat. */
-private Sample sampleClock(String sql) throws SQLException {
- long sentMicros = System.nanoTime() / 1000;
- Sample sample = connection.queryRows(sql, row -> new Sample(Long.parseLong(row.getString(1)), row.getString(2) != null)).getFirst();
- clock.addSample(sentMicros, sample.micros, System.nanoTime() / 1000);
- return sample;
-}
+    private Sample sampleClock(String sql) throws SQLException {
+        long sentMicros = System.nanoTime() / 1000;
+        Sample sample = connection
+                .queryRows(sql, row -> new Sample(Long.parseLong(row.getString(1)), row.getString(2) != null))
+                .getFirst();
+        clock.addSample(sentMicros, sample.micros, System.nanoTime() / 1000);
+        return sample;
+    }
 
     public static long readClockMicros(SourceConnection connection) throws SQLException {
         return checkTimestamp(Long.parseLong(connection.queryText("SELECT " + MICROSECONDS)));
@@ -87,8 +93,16 @@ private Sample sampleClock(String sql) throws SQLException {
     public void emitHeartbeats(long durationNanos, IdleStream stream) throws SQLException {
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < durationNanos; ) {
             StreamState state = System.nanoTime() - writtenNanos < MAX_WRITE_INTERVAL_NANOS ? stream.findState() : null;
-Sample sample = sampleClock(state == null ? "EXECUTE heartbeat ('0/0', '')" : "EXECUTE heartbeat ('" + ReplicationSlot.formatLsn(state.lsn) + "', '" + state.snapshotText + "')");
-if (sample.isWritten) { writtenNanos = System.nanoTime(); } else if (state != null) { stream.recordIdleTime(state, checkTimestamp(sample.micros)); }
+            Sample sample = sampleClock(
+                    state == null
+                            ? "EXECUTE heartbeat ('0/0', '')"
+                            : "EXECUTE heartbeat ('" + ReplicationSlot.formatLsn(state.lsn) + "', '"
+                                    + state.snapshotText + "')");
+            if (sample.isWritten) {
+                writtenNanos = System.nanoTime();
+            } else if (state != null) {
+                stream.recordIdleTime(state, checkTimestamp(sample.micros));
+            }
             // The snapshot is the oldest heartbeat of all sources, so they all write theirs at the same times.
             LockSupport.parkNanos(intervalNanos - Clock.SYSTEM.getWallMicros() * 1000 % intervalNanos);
         }

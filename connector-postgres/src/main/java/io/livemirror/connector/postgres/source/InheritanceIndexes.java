@@ -31,9 +31,9 @@ final class InheritanceIndexes {
         for (List<String> group : conditions.stream()
                 .gather(Gatherers.windowFixed(MAX_CONDITION_COUNT))
                 .toList()) {
-            
-            for (JsonNode scan : parsePlan(connection.queryScript(formatCountScript(group)))
-                    .findParents("Recheck Cond")) {
+
+            for (JsonNode scan :
+                    parsePlan(connection.queryScript(formatCountScript(group))).findParents("Recheck Cond")) {
                 counts.add(scan.at("/Plans/0/Actual Rows").asLong()
                         - scan.path("Actual Rows").asLong());
             }
@@ -46,11 +46,18 @@ final class InheritanceIndexes {
     }
 
     static String formatCountScript(List<String> conditions) {
- return SCRIPT.formatted(true, false, conditions.stream().map(condition -> "SELECT inhseqno FROM pg_inherits WHERE " + condition)
-  .collect(Collectors.joining(" UNION ALL ", "EXPLAIN (ANALYZE, TIMING off, BUFFERS off, COSTS off, FORMAT JSON) ", "")));
-}
+        return SCRIPT.formatted(
+                true,
+                false,
+                conditions.stream()
+                        .map(condition -> "SELECT inhseqno FROM pg_inherits WHERE " + condition)
+                        .collect(Collectors.joining(
+                                " UNION ALL ",
+                                "EXPLAIN (ANALYZE, TIMING off, BUFFERS off, COSTS off, FORMAT JSON) ",
+                                "")));
+    }
 
-/** Returns the number of invisible versions with each of {@code oids} in {@code columnName}, unless it is 0. */
+    /** Returns the number of invisible versions with each of {@code oids} in {@code columnName}, unless it is 0. */
     static Map<Long, Long> countLinks(SourceConnection connection, String columnName, long[] oids) throws SQLException {
         List<Long> counts = countInvisibleRows(
                 connection,

@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres.source;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.livemirror.core.Checksums;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -12,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +42,13 @@ public final class ReplicationStream {
 
     private record Boundary(long lsn, int fingerprint) {}
 
-    private final CopyStream copy; private final long startLsn;
+    private final CopyStream copy;
+    private final long startLsn;
     private final ByteBuffer heartbeatPrefix;
     private final @Nullable MessageTranscoder transcoder;
     private final Queue<ByteBuffer> skippedRelations = new ArrayDeque<>();
-    private final AtomicLong confirmedLsn = new AtomicLong(); private long decodedLsn;
+    private final AtomicLong confirmedLsn = new AtomicLong();
+    private long decodedLsn;
     /** The end of the last commit, or of the last logical message outside a transaction, whatever its prefix. */
     private long recordLsn;
 
@@ -69,7 +71,8 @@ public final class ReplicationStream {
             long startLsn,
             StreamPacer pacer)
             throws SQLException {
-        this.pacer = pacer; this.startLsn = startLsn;
+        this.pacer = pacer;
+        this.startLsn = startLsn;
         heartbeatPrefix = StandardCharsets.US_ASCII.encode(slot.heartbeatPrefix() + "\0");
         String encoding = replication.queryText("SHOW server_encoding");
         boolean hasAsciiName = StandardCharsets.US_ASCII.newEncoder().canEncode(publicationName);
@@ -87,12 +90,17 @@ public final class ReplicationStream {
                                 SourceConnection.quoteName(publicationName).replace("'", "''")));
     }
 
-    public long getStartLsn() { return startLsn; }
+    public long getStartLsn() {
+        return startLsn;
+    }
 
-/** Discards the messages up to {@code lsn}, and returns whether a boundary with {@code fingerprint} ends there. */
+    /** Discards the messages up to {@code lsn}, and returns whether a boundary with {@code fingerprint} ends there. */
     public boolean skipToBoundary(long lsn, int fingerprint) throws SQLException {
         skipMessages(lsn, () -> findBoundary(lsn) != null);
-        Boundary boundary = findBoundary(lsn); return boundary != null && boundary.lsn == lsn && HeartbeatFingerprint.matchesChecksum(fingerprint, boundary.fingerprint);
+        Boundary boundary = findBoundary(lsn);
+        return boundary != null
+                && boundary.lsn == lsn
+                && HeartbeatFingerprint.matchesChecksum(fingerprint, boundary.fingerprint);
     }
 
     /** Like {@link #skipToBoundary}, for a position of release 0.2.0: a logical message or a commit by {@code maxMicros} must end there. */
@@ -156,9 +164,15 @@ public final class ReplicationStream {
      * never chooses a receiver without one as its synchronous standby. Any thread may call it.
      */
     void confirmPosition(long lsn) throws SQLException {
-        confirmPosition(copy, lsn); confirmedLsn.accumulateAndGet(lsn, Math::max); }
+        confirmPosition(copy, lsn);
+        confirmedLsn.accumulateAndGet(lsn, Math::max);
+    }
 
-public void confirmNewPosition(long lsn) throws SQLException { if (lsn > confirmedLsn.get()) { confirmPosition(lsn); } }
+    public void confirmNewPosition(long lsn) throws SQLException {
+        if (lsn > confirmedLsn.get()) {
+            confirmPosition(lsn);
+        }
+    }
 
     static void confirmPosition(CopyStream stream, long lsn) throws SQLException {
         stream.writeFrames(encodeStatus(lsn, lsn), encodeStatus(lsn, 0));

@@ -31,9 +31,11 @@ public record ServerIdentity(String systemId, int timeline, int slotGeneration) 
         return new ServerIdentity(status.systemId, status.timeline, slot.generation());
     }
 
-    static int readTimeline(SourceConnection replication) throws SQLException { return readStatus(replication).timeline; }
+    static int readTimeline(SourceConnection replication) throws SQLException {
+        return readStatus(replication).timeline;
+    }
 
-/** Returns when the server last started. Recovery from a crash keeps the postmaster, but resets the statistics. */
+    /** Returns when the server last started. Recovery from a crash keeps the postmaster, but resets the statistics. */
     public static long readStartMicros(SourceConnection connection) throws SQLException {
         return Long.parseLong(
                 connection.queryText(
@@ -78,12 +80,14 @@ public record ServerIdentity(String systemId, int timeline, int slotGeneration) 
     }
 
     /** Returns the position at which a promotion ended this timeline, or 0 if none has. */
-public long findForkLsn(SourceConnection replication) throws SQLException {
- Status current = readStatus(replication);
- return current.systemId.equals(systemId) && current.timeline > timeline ? findTimelineEnd(replication, current.timeline) : 0;
-}
+    public long findForkLsn(SourceConnection replication) throws SQLException {
+        Status current = readStatus(replication);
+        return current.systemId.equals(systemId) && current.timeline > timeline
+                ? findTimelineEnd(replication, current.timeline)
+                : 0;
+    }
 
-/** A history file has a line for each ancestor: its number, the position at which it was left, and a reason. */
+    /** A history file has a line for each ancestor: its number, the position at which it was left, and a reason. */
     private long findTimelineEnd(SourceConnection replication, int currentTimeline) throws SQLException {
         String history = replication
                 .queryRows("TIMELINE_HISTORY " + currentTimeline, row -> row.getString(2))

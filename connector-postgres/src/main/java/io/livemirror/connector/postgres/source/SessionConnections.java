@@ -45,7 +45,8 @@ public final class SessionConnections {
         } else if (!backend.hasSameServer(expected)) {
             backend.connection().close();
             SQLException failure = new SQLException(
-                    "host %s has restarted or leads to several servers: a connection reached %s, after one had reached %s".formatted(expected.host(), backend.describeServer(), expected.describeServer()),
+                    "host %s has restarted or leads to several servers: a connection reached %s, after one had reached %s"
+                            .formatted(expected.host(), backend.describeServer(), expected.describeServer()),
                     SqlState.CONNECTION_FAILURE.getCode());
             mismatchListener.accept(failure);
             throw failure;

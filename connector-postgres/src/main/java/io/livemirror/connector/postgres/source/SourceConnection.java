@@ -1,14 +1,14 @@
 package io.livemirror.connector.postgres.source;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.core.BaseConnection;
@@ -24,8 +24,8 @@ public final class SourceConnection implements AutoCloseable {
 
     private final Connection connection;
     private volatile boolean isClosed;
-private List<String> prefetchedScripts = List.of();
-private final Map<String, String> prefetchedValues = new HashMap<>();
+    private List<String> prefetchedScripts = List.of();
+    private final Map<String, String> prefetchedValues = new HashMap<>();
 
     public SourceConnection(Connection connection) {
         this.connection = connection;
@@ -71,12 +71,15 @@ private final Map<String, String> prefetchedValues = new HashMap<>();
     }
 
     /**
- * Makes the next {@link #queryRows} run {@code scripts} after its own statement, in the same round trip. {@link #queryScript} then returns
- * each one's value once, unless another statement has run meanwhile.
- */
-void prefetchScripts(List<String> scripts) { prefetchedScripts = scripts; }
+     * Makes the next {@link #queryRows} run {@code scripts} after its own statement, in the same round trip. {@link #queryScript} then returns
+     * each one's value once, unless another statement has run meanwhile.
+     */
+    void prefetchScripts(List<String> scripts) {
+        prefetchedScripts = scripts;
+    }
 
-public void execute(String sql) throws SQLException { prefetchedValues.clear();
+    public void execute(String sql) throws SQLException {
+        prefetchedValues.clear();
         try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             statement.execute(sql);
@@ -85,35 +88,50 @@ public void execute(String sql) throws SQLException { prefetchedValues.clear();
 
     public <T> List<T> queryRows(String sql, RowReader<T> reader, Object... parameters) throws SQLException {
         List<String> scripts = prefetchedScripts;
-prefetchedScripts = List.of();
-prefetchedValues.clear();
-try (PreparedStatement statement = connection.prepareStatement(scripts.isEmpty() ? sql : sql + ";" + String.join(";", scripts))) {
+        prefetchedScripts = List.of();
+        prefetchedValues.clear();
+        try (PreparedStatement statement =
+                connection.prepareStatement(scripts.isEmpty() ? sql : sql + ";" + String.join(";", scripts))) {
             for (int index = 0; index < parameters.length; index++) {
                 statement.setObject(index + 1, parameters[index]);
             }
             List<T> rows = new ArrayList<>();
-            statement.execute(); try (ResultSet result = statement.getResultSet()) {
+            statement.execute();
+            try (ResultSet result = statement.getResultSet()) {
                 while (result.next()) {
                     rows.add(reader.readRow(result));
                 }
             }
-            for (String script : scripts) { prefetchedValues.put(script, readNextValue(statement, false)); }
-return rows;
+            for (String script : scripts) {
+                prefetchedValues.put(script, readNextValue(statement, false));
+            }
+            return rows;
         }
     }
 
     /** Runs several statements in one round trip, and returns the value of the only one that has a row. */
     public String queryScript(String script) throws SQLException {
- String prefetched = prefetchedValues.remove(script);
- if (prefetched != null) { return prefetched; }
- prefetchedValues.clear();
- try (Statement statement = connection.createStatement()) { statement.setEscapeProcessing(false); return readNextValue(statement, statement.execute(script)); }
-}
+        String prefetched = prefetchedValues.remove(script);
+        if (prefetched != null) {
+            return prefetched;
+        }
+        prefetchedValues.clear();
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            return readNextValue(statement, statement.execute(script));
+        }
+    }
 
-private static String readNextValue(Statement statement, boolean hasCurrentRows) throws SQLException {
- for (boolean hasRows = hasCurrentRows || statement.getMoreResults(); !hasRows && statement.getUpdateCount() >= 0; ) { hasRows = statement.getMoreResults(); }
- try (ResultSet result = statement.getResultSet()) { result.next(); return String.valueOf(result.getString(1)); }
-}
+    private static String readNextValue(Statement statement, boolean hasCurrentRows) throws SQLException {
+        for (boolean hasRows = hasCurrentRows || statement.getMoreResults();
+                !hasRows && statement.getUpdateCount() >= 0; ) {
+            hasRows = statement.getMoreResults();
+        }
+        try (ResultSet result = statement.getResultSet()) {
+            result.next();
+            return String.valueOf(result.getString(1));
+        }
+    }
 
     /** Returns the first column of a query that has one row. */
     public String queryText(String sql, Object... parameters) throws SQLException {

@@ -127,7 +127,11 @@ public final class SourceServer {
     /** Chooses among the URL's hosts. {@code receiveBufferBytes} is 0 for the kernel's automatic size. */
     Backend connectToPrimary(Purpose purpose, int receiveBufferBytes) throws SQLException {
         return PrimarySelector.selectBackend(hosts, host -> connectToHost(host, purpose, receiveBufferBytes), host -> {
- try (SourceConnection replication = connectToHost(host, Purpose.REPLICATION, 0).connection()) { return ServerIdentity.readTimeline(replication); } });
+            try (SourceConnection replication =
+                    connectToHost(host, Purpose.REPLICATION, 0).connection()) {
+                return ServerIdentity.readTimeline(replication);
+            }
+        });
     }
 
     Backend connectToHost(String host, Purpose purpose, int receiveBufferBytes) throws SQLException {

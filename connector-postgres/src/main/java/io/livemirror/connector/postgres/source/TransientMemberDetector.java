@@ -52,9 +52,11 @@ public final class TransientMemberDetector {
     }
 
     /** Makes the first query of the next reading also run the usual ones of {@link #detectMembers}. */
-public void prefetchQueries(SourceConnection connection) { connection.prefetchScripts(droppedMembers.listFirstScripts()); }
+    public void prefetchQueries(SourceConnection connection) {
+        connection.prefetchScripts(droppedMembers.listFirstScripts());
+    }
 
-/** Takes each of a session's readings in order. */
+    /** Takes each of a session's readings in order. */
     public List<Detection> detectMembers(SourceConnection connection, Publication publication) throws SQLException {
         CatalogVersion version = publication.version();
         List<Detection> detections = new ArrayList<>();

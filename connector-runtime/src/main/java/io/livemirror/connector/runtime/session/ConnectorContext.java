@@ -52,9 +52,11 @@ public record ConnectorContext(
         return catalogs.getCatalog().features().hasLevel2();
     }
 
-    public boolean hasFeatureLevel3() { return catalogs.getCatalog().features().hasLevel3(); }
+    public boolean hasFeatureLevel3() {
+        return catalogs.getCatalog().features().hasLevel3();
+    }
 
-int getReloadCount(int tableId) {
+    int getReloadCount(int tableId) {
         SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
         SourceOrigin origin = source == null ? null : source.origin();
         // The stored mappings have this sum.

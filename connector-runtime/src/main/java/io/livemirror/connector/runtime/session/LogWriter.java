@@ -118,9 +118,11 @@ public final class LogWriter implements IngestListener, AutoCloseable {
     }
 
     /** Returns the sequence of the last transaction that was begun. */
-public long getSequence() { return sequence; }
+    public long getSequence() {
+        return sequence;
+    }
 
-boolean isInTransaction() {
+    boolean isInTransaction() {
         return builder.isInTransaction();
     }
 
