@@ -100,9 +100,10 @@ final class SymbolEncoder {
 
     /** Each generation parses a sample with the previous one's symbols, and keeps the best of them and of their pairs. */
     static SymbolTable chooseSymbols(BytesVector values, int rowCount) {
-        int stride = (int) Math.max(1, values.sumLengths(0, rowCount) / SAMPLE_BYTES);
+        long byteCount = values.sumLengths(0, rowCount);
+        int stride = (int) Math.max(1, byteCount / SAMPLE_BYTES);
         SymbolTable table = new SymbolTable(new long[0], 0);
-        Long2LongCounterMap gains = new Long2LongCounterMap(SAMPLE_BYTES, 0.6f, 0);
+        Long2LongCounterMap gains = new Long2LongCounterMap(4 * (int) Math.min(byteCount, SAMPLE_BYTES), 0.6f, 0);
         for (int generation = 0; generation < GENERATION_COUNT; generation++) {
             SymbolEncoder encoder = new SymbolEncoder(table);
             gains.clear();

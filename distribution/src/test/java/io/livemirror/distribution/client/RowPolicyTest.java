@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
+import io.livemirror.distribution.fixture.Waits;
 import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -114,10 +115,18 @@ class RowPolicyTest {
         }
         cluster.execute("CREATE INDEX ON t (amount)");
         cluster.execute("CREATE SNAPSHOT s; SET ROLE bob; CREATE VIEW bob.tv AS SELECT amount FROM t");
+        cluster.setScanWorkerCount(1);
+        try (Connection connection = cluster.connect(2)) {
+            Sql.execute(connection, "SET scan_stripe_rows = 1; SET aggregate_cache = off");
+            Waits.waitUntil(() -> assertThat(
+                            Sql.queryRows(connection, "EXPLAIN ANALYZE SELECT sum(amount) FROM t WHERE hub = 1"))
+                    .anyMatch(line -> line.contains("Fragments on scan workers")));
+        }
         // The last statement of each returns the sum of the visible amounts in its last column.
         List<String> paths = """
                 SELECT sum(amount) FROM t
                 SET LOCAL aggregate_cache = off; SELECT sum(amount) FROM t
+                SET LOCAL aggregate_cache = off; SET LOCAL scan_stripe_rows = 1; SELECT sum(amount) FROM t
                 SET LOCAL reference_sources = off; SELECT sum(amount) FROM t
                 SELECT sum(amount) FROM t WHERE id IN (1, 2)
                 SELECT sum(amount) FROM t WHERE amount IN (10, 20)
