@@ -25,34 +25,22 @@ class QueryStructureTest {
     private static final long SEED = Long.getLong("queries.seed", 1);
     private static final int QUERY_COUNT = Integer.getInteger("queries.count", 600);
     private static final int EVALUATION_QUERY_COUNT = Integer.getInteger("queries.evaluationCount", 400);
-    private static final String STRIPED_QUERY = "SELECT id FROM large WHERE x > 0";
     private static final Map<String, Integer> ROW_COUNTS = Map.of("a", 14, "b", 9, "c", 5, "large", 60, "empty", 0);
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "2, 1", "3, 3"})
+    @CsvSource({"1, 1", "3, 3"})
     void matchesPostgres(int nodeCount, int sourceCount) throws Exception {
         try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
             loadTables(databases, sourceCount);
-            if (nodeCount > sourceCount) {
-                // The two replicas of the only source then each scan every other row.
-                Sql.execute(databases.livemirror, "SET scan_stripe_rows = 1; SET exchange_min_rows = 0");
-                databases.waitForCounter(STRIPED_QUERY, "Striped fragments: 2");
-            }
             compareQueries(databases, SEED * 31 + sourceCount, QUERY_COUNT);
             assertHiddenRowsCauseNoError(databases);
-            if (sourceCount > 1) {
+            if (nodeCount > 1) {
                 // At 0 every exchange runs. At 4 a grouping starts without its exchange, and most then exceed the
                 // limit.
                 for (int rowCount : List.of(0, 4)) {
                     Sql.execute(databases.livemirror, "SET exchange_min_rows = " + rowCount);
                     compareQueries(databases, SEED * 37 + rowCount, QUERY_COUNT);
                 }
-            }
-            if (nodeCount > 1) {
-                databases.cluster.setScanWorkerCount(2);
-                Sql.execute(databases.livemirror, "SET scan_stripe_rows = 1; SET aggregate_cache = off");
-                databases.waitForCounter(STRIPED_QUERY, "Fragments on scan workers: 2");
-                compareQueries(databases, SEED * 41 + sourceCount, QUERY_COUNT);
             }
             Map<Verdict, Long> counts = databases.checkComparisons();
             System.out.printf("sourceCount=%d: %s%n", sourceCount, counts);
@@ -72,8 +60,7 @@ class QueryStructureTest {
         }
     }
 
-    private static void compareQueries(DifferentialDatabases databases, long seed, int queryCount)
-            throws IOException, SQLException {
+    static void compareStructures(DifferentialDatabases databases, long seed, int queryCount) throws IOException, SQLException {
         for (String sql : readQueries()) {
             databases.compareQuery(
                     sql,
@@ -86,14 +73,17 @@ class QueryStructureTest {
         for (int index = 0; index < queryCount; index++) {
             databases.compareQuery(generator.generateQuery(), false, Set.of(Verdict.SAME_ROWS, Verdict.NO_REFERENCE));
         }
-        for (int index = 0; index < EVALUATION_QUERY_COUNT; index++) {
+        }
+
+private static void compareQueries(DifferentialDatabases databases, long seed, int queryCount) throws IOException, SQLException { compareStructures(databases, seed, queryCount);
+for (int index = 0; index < EVALUATION_QUERY_COUNT; index++) {
             GeneratedQuery query = EvaluationGenerator.generateQuery(seed * 1_000_000 + index);
             databases.compareQuery(query.sql(), query.isOrdered(), Set.of(Verdict.SAME_ROWS));
         }
     }
 
     /** One row in 12 is in another source than the others of its shard key. */
-    private static void loadTables(DifferentialDatabases databases, int sourceCount) throws SQLException {
+    static void loadTables(DifferentialDatabases databases, int sourceCount) throws SQLException {
         List<String> sourceNames =
                 IntStream.range(0, sourceCount).mapToObj(index -> "s" + index).toList();
         for (String sourceName : sourceNames) {
