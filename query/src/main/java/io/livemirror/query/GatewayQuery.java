@@ -314,7 +314,7 @@ final class GatewayQuery {
                     services.remoteFragments,
                     snapshot,
                     replicas,
-                    new SplitAssigner(replicas, services.workers, services.remoteFragments, request.stripeRowCount()),
+                    new SplitAssigner(replicas, services.workers, services.remoteFragments, request),
                     runtime,
                     request,
                     services.costs.getScannedRowCount(request.plan(), request.isAggregateCacheEnabled()),

@@ -23,18 +23,22 @@ final class SplitAssigner {
     /** A worker that has lost this many replicas may be the one that is cut off. */
     private static final int MAX_LOST_REPLICA_COUNT = 2;
 
+    private static final int MAX_SMALL_STRIPE_COUNT = 1 << 16;
+    private static final int MAX_SMALL_STRIPE_ROW_COUNT = 1 << 16;
+
     private final ReplicaChooser replicas;
     private final ScanWorkers workers;
     private final RemoteFragments remoteFragments;
-    private final long stripeRowCount;
+    private final QueryRequest request;
     private final Set<Integer> failedWorkerIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Integer> lostReplicaCounts = new ConcurrentHashMap<>();
+    private long stripeRowCount;
 
-    SplitAssigner(ReplicaChooser replicas, ScanWorkers workers, RemoteFragments remoteFragments, long stripeRowCount) {
+    SplitAssigner(ReplicaChooser replicas, ScanWorkers workers, RemoteFragments remoteFragments, QueryRequest request) {
         this.replicas = replicas;
         this.workers = workers;
         this.remoteFragments = remoteFragments;
-        this.stripeRowCount = stripeRowCount;
+        this.request = request;
     }
 
     boolean usesWorkers(ScanMode mode) {
@@ -94,6 +98,20 @@ final class SplitAssigner {
         }
     }
 
+    /** Returns one size for the whole query. A replica keeps the bounds of the stripes on its heap, so a large table gets no tiny ones. */
+    private synchronized long getStripeRowCount() {
+        if (stripeRowCount == 0) {
+            long rowCount = FragmentRunner.listScans(request.plan()).stream()
+                    .mapToLong(scan -> request.estimatedRowCounts()
+                            .applyAsLong(scan.table().id()))
+                    .sum();
+            stripeRowCount = Math.max(
+                    request.stripeRowCount(),
+                    Math.min(MAX_SMALL_STRIPE_ROW_COUNT, Long.highestOneBit(rowCount / MAX_SMALL_STRIPE_COUNT)));
+        }
+        return stripeRowCount;
+    }
+
     private List<Integer> listWorkerIds(ScanMode mode, Predicate<Integer> isExcluded) {
         return mode == ScanMode.SHORT ? List.of() : workers.listWorkerIds(isExcluded);
     }
@@ -129,7 +147,7 @@ final class SplitAssigner {
                 masksByNodeId.forEach((nodeId, mask) -> splitsByNode
                         .computeIfAbsent(nodeId, _ -> new ArrayList<>())
                         .add(split.createCopy(
-                                mask == slotMask ? split.stripes : new Stripes(stripeRowCount, mask),
+                                mask == slotMask ? split.stripes : new Stripes(getStripeRowCount(), mask),
                                 owners == null ? FragmentAssignment.OWN_REPLICA : replicaId)));
             }
         });

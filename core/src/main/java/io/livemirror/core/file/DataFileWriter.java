@@ -82,7 +82,7 @@ public final class DataFileWriter {
         this.symbolsByColumnId = symbolsByColumnId;
         sharesSymbols = symbolsByColumnId != NEW_SYMBOLS;
         this.output = new BufferedOutputStream(
-                output, rowCount <= MAX_SMALL_ROW_COUNT ? SMALL_OUTPUT_BUFFER_SIZE : OUTPUT_BUFFER_SIZE);
+                output, Math.clamp((long) Integer.BYTES * rowCount, SMALL_OUTPUT_BUFFER_SIZE, OUTPUT_BUFFER_SIZE));
         this.rowCount = rowCount;
     }
 

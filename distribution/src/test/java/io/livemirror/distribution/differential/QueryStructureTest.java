@@ -60,7 +60,8 @@ class QueryStructureTest {
         }
     }
 
-    static void compareStructures(DifferentialDatabases databases, long seed, int queryCount) throws IOException, SQLException {
+    static void compareStructures(DifferentialDatabases databases, long seed, int queryCount)
+            throws IOException, SQLException {
         for (String sql : readQueries()) {
             databases.compareQuery(
                     sql,
@@ -73,10 +74,12 @@ class QueryStructureTest {
         for (int index = 0; index < queryCount; index++) {
             databases.compareQuery(generator.generateQuery(), false, Set.of(Verdict.SAME_ROWS, Verdict.NO_REFERENCE));
         }
-        }
+    }
 
-private static void compareQueries(DifferentialDatabases databases, long seed, int queryCount) throws IOException, SQLException { compareStructures(databases, seed, queryCount);
-for (int index = 0; index < EVALUATION_QUERY_COUNT; index++) {
+    private static void compareQueries(DifferentialDatabases databases, long seed, int queryCount)
+            throws IOException, SQLException {
+        compareStructures(databases, seed, queryCount);
+        for (int index = 0; index < EVALUATION_QUERY_COUNT; index++) {
             GeneratedQuery query = EvaluationGenerator.generateQuery(seed * 1_000_000 + index);
             databases.compareQuery(query.sql(), query.isOrdered(), Set.of(Verdict.SAME_ROWS));
         }

@@ -1,9 +1,10 @@
 package io.livemirror.distribution.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.livemirror.distribution.fixture.Sql;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Compares the queries of {@link QueryStructureTest} with PostgreSQL while each row is a stripe, on replicas and on scan workers. */
 class StripedQueryTest {
@@ -17,10 +18,14 @@ class StripedQueryTest {
         try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
             databases.cluster.setScanWorkerCount(workerCount);
             QueryStructureTest.loadTables(databases, sourceCount);
-            Sql.execute(databases.livemirror, "SET scan_stripe_rows = 1; SET exchange_min_rows = 0; SET aggregate_cache = off");
-            databases.waitForCounter(STRIPED_QUERY, workerCount == 0 ? "Striped fragments: 2" : "Fragments on scan workers: 2");
+            Sql.execute(
+                    databases.livemirror,
+                    "SET scan_stripe_rows = 1; SET exchange_min_rows = 0; SET aggregate_cache = off");
+            databases.waitForCounter(
+                    STRIPED_QUERY, workerCount == 0 ? "Striped fragments: 2" : "Fragments on scan workers: 2");
             QueryStructureTest.compareStructures(databases, SEED * 41 + sourceCount, QUERY_COUNT);
-            assertThat(databases.checkComparisons().get(QueryComparer.Verdict.SAME_ROWS)).isGreaterThan(QUERY_COUNT);
+            assertThat(databases.checkComparisons().get(QueryComparer.Verdict.SAME_ROWS))
+                    .isGreaterThan(QUERY_COUNT);
         }
     }
 }
