@@ -12,14 +12,14 @@ are those of each row version that any pin sees, with its index entry: about 740
 | A pinned dead row counts a tenth, until 32% of the table is dead | 511 MB | 41 MB | 1,272 MB | 1.72 | 1.40 |
 | So does merging a pinned file. | 434 MB | 41 MB | 1,195 MB | **1.62** | 1.46 |
 | No limit of 32% | 116 MB | 41 MB | 882 MB | 1.21 | 2.00, and 2.44 at 500 s |
-| A limit of 60%, only while three pins are over 30 s old. **This is the default.** | 116 MB | 41 MB | 881 MB | **1.21** | 2.07, and at most 2.26 |
+| A limit of 60%, only while pins from three intervals of 10 s are 30 to 180 s old. **This is the default.** | 116 MB | 41 MB | 881 MB | **1.21** | 2.07, and at most 2.26 |
 
 **Meeting the target costs scans.** Under these pins the table turns over five times, and an uncached scan reads up to 1.6 times as many rows as without them.
 The unlimited variant was off by default for three reasons, each of which now has a bound:
 
 | Risk | Bound |
 | --- | --- |
-| One long scan makes the rewrite backlog grow, although it keeps only one generation of files | Fewer than three pins keep the limit of 32% |
+| One long scan, or 600 cursors that open together, makes the rewrite backlog grow, although it keeps only one generation of files | Those keep the limit of 32% |
 | Slow scans defer rewrites, which slows the next scans | Pins count from 30 s |
 | A large table doubles | At most 4.2 million dead rows above the 32% |
 

@@ -207,7 +207,7 @@ class GarbageCollectionTest extends ReplicaPairTest {
         for (int step = 0; step < 7; step++) {
             assertThat(pair.uploader.getStatistics(TABLE_ID).rewriteCount()).isEqualTo(initialCount);
             pins.add(pair.pinSnapshot(pair.uploader, pair.getWatermark()));
-            pair.source.beginTransaction(TimeUnit.MINUTES.toMicros(1));
+            pair.source.beginTransaction(TimeUnit.SECONDS.toMicros(40));
             pair.source.commitTransaction();
             int remainder = step;
             pair.deleteKeys(IntStream.range(0, rowCount).filter(key -> key % 11 == remainder));

@@ -1,5 +1,6 @@
 package io.livemirror.storage.maintenance;
 
+import java.util.Arrays;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.storage.StorageConfiguration;
@@ -51,7 +52,7 @@ public final class FilePlanner {
     private static final int MAX_DEFERRED_FILE_COUNT = 64;
 
     /**
-     * With this many old pins of a table, each generation of rewritten files would be kept for another one. So they defer longer, at
+     * With old pins from this many intervals, each generation of rewritten files would be kept for another one. So they defer longer, at
      * the cost of scans; see journal/decisions/pin-retention.md.
      */
     private static final int MIN_STAGGERED_PIN_COUNT = 3;
@@ -59,7 +60,12 @@ public final class FilePlanner {
     /** Younger pins are mostly scans, which would prolong each other by deferring rewrites. */
     private static final long MIN_STAGGERED_PIN_AGE_MICROS = TimeUnit.SECONDS.toMicros(30);
 
-    /** Their limit, which keeps scans within 2.5 times the live rows. */
+    /** If all are older, none is expected to pin a rewritten file. */
+private static final long MAX_STAGGERED_PIN_AGE_MICROS = TimeUnit.MINUTES.toMicros(3);
+
+private static final long PIN_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
+
+/** The limit under staggered pins, which keeps scans within 2.5 times the live rows. */
     private static final double MAX_STAGGERED_FRACTION = 0.6;
 
     /** It adds at most the dead rows of this many full files to a scan of any table. */
@@ -188,8 +194,7 @@ public final class FilePlanner {
     }
 
     private boolean hasStaggeredPins(PinSet pins) {
-        return pins.listTimestamps(horizon - MIN_STAGGERED_PIN_AGE_MICROS, 0, Long.MAX_VALUE).length
-                >= MIN_STAGGERED_PIN_COUNT;
+        return Arrays.stream(pins.listTimestamps(horizon - MIN_STAGGERED_PIN_AGE_MICROS, 0, Long.MAX_VALUE)).filter(timestamp -> timestamp > horizon - MAX_STAGGERED_PIN_AGE_MICROS).map(timestamp -> timestamp / PIN_INTERVAL_MICROS).distinct().count() >= MIN_STAGGERED_PIN_COUNT;
     }
 
     /**
