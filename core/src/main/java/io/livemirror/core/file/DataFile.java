@@ -251,7 +251,7 @@ public final class DataFile {
     }
 
     /** Returns what loading a column has cost queries so far, in loads of all of it from the page cache. */
-    public double computeDiskReadFactor(int columnId) {
+    public double computeLoadCost(int columnId) {
         Footer footer = loadedFooter;
         int index = footer == null ? -1 : footer.findColumnIndex(columnId);
         FileColumn column = footer == null || index < 0 ? null : footer.columns.get(index);

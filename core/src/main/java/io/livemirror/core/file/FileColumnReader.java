@@ -56,6 +56,10 @@ public final class FileColumnReader implements EncodedColumn {
     private @Nullable ColumnBlock block;
 
     private int lastIndex = -2;
+
+    /** By block index. A scan that misses the pool needs each several times, and other readers do not allocate this. */
+    private @Nullable BitPacking @Nullable [] packings;
+
     /** The blocks of this reader's last read. */
     private int loadedStartIndex;
 
@@ -377,6 +381,9 @@ public final class FileColumnReader implements EncodedColumn {
             readBytes /= 2;
         }
         boolean isSequential = blockIndex == lastIndex + 1;
+        if (isSequential && packings == null) {
+            packings = new @Nullable BitPacking[column.getBlockCount()];
+        }
         if (hasWaited
                 && !isReadingAhead
                 && sequentialBlockCount >= READ_AHEAD_BLOCK_COUNT
@@ -491,7 +498,7 @@ public final class FileColumnReader implements EncodedColumn {
     private void writePlainForm(int index, MemorySegment stored, MemorySegment plain) {
         int bitCount = getBitCount(index);
         if (bitCount != 0) {
-            BitPacking packing = getPacking(index, readHeader(index));
+            BitPacking packing = getPacking(index);
             if (!packing.isValidSize(bitCount, stored.byteSize())) {
                 throw createPackingError(index);
             }
@@ -513,6 +520,17 @@ public final class FileColumnReader implements EncodedColumn {
             throw createPackingError(index);
         }
         return MemorySegment.ofArray(packed.data());
+    }
+
+    private BitPacking getPacking(int blockIndex) {
+        BitPacking packing = packings == null ? null : packings[blockIndex];
+        if (packing == null) {
+            packing = getPacking(blockIndex, readHeader(blockIndex));
+            if (packings != null) {
+                packings[blockIndex] = packing;
+            }
+        }
+        return packing;
     }
 
     private BitPacking getPacking(int blockIndex, BlockHeader header) {
@@ -537,7 +555,7 @@ public final class FileColumnReader implements EncodedColumn {
     private int getPlainBytes(int index) {
         return getBitCount(index) == 0
                 ? getExtent(index).size()
-                : getPacking(index, readHeader(index)).plainBytes();
+                : getPacking(index).plainBytes();
     }
 
     /** Returns the size of an allocation for the buffers of consecutive slots. */

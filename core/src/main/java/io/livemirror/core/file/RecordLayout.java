@@ -147,6 +147,10 @@ public final class RecordLayout {
         List<FileColumnReader> readers = fields.stream()
                 .map(field -> new FileColumnReader(field.column, pool))
                 .toList();
+        // Dashboards wait for the copy, so its reads do not queue behind their scans.
+        for (Field field : fields) {
+            field.column.file.file().requestRange(field.column.startOffset, field.column.dictionaryExtent.offset());
+        }
         VectorBuffer values = new VectorBuffer(DataType.BIGINT);
         int[] blockRowIndexes = Vectors.createRange(0, EncodedColumn.BLOCK_ROW_COUNT);
         int pagePayloadBytes = pageRecordCount * recordBytes;

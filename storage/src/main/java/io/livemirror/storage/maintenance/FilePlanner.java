@@ -1,6 +1,5 @@
 package io.livemirror.storage.maintenance;
 
-import java.util.Arrays;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.storage.StorageConfiguration;
@@ -10,6 +9,7 @@ import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -61,11 +61,11 @@ public final class FilePlanner {
     private static final long MIN_STAGGERED_PIN_AGE_MICROS = TimeUnit.SECONDS.toMicros(30);
 
     /** If all are older, none is expected to pin a rewritten file. */
-private static final long MAX_STAGGERED_PIN_AGE_MICROS = TimeUnit.MINUTES.toMicros(3);
+    private static final long MAX_STAGGERED_PIN_AGE_MICROS = TimeUnit.MINUTES.toMicros(3);
 
-private static final long PIN_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
+    private static final long PIN_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
 
-/** The limit under staggered pins, which keeps scans within 2.5 times the live rows. */
+    /** The limit under staggered pins, which keeps scans within 2.5 times the live rows. */
     private static final double MAX_STAGGERED_FRACTION = 0.6;
 
     /** It adds at most the dead rows of this many full files to a scan of any table. */
@@ -194,7 +194,12 @@ private static final long PIN_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
     }
 
     private boolean hasStaggeredPins(PinSet pins) {
-        return Arrays.stream(pins.listTimestamps(horizon - MIN_STAGGERED_PIN_AGE_MICROS, 0, Long.MAX_VALUE)).filter(timestamp -> timestamp > horizon - MAX_STAGGERED_PIN_AGE_MICROS).map(timestamp -> timestamp / PIN_INTERVAL_MICROS).distinct().count() >= MIN_STAGGERED_PIN_COUNT;
+        return Arrays.stream(pins.listTimestamps(horizon - MIN_STAGGERED_PIN_AGE_MICROS, 0, Long.MAX_VALUE))
+                        .filter(timestamp -> timestamp > horizon - MAX_STAGGERED_PIN_AGE_MICROS)
+                        .map(timestamp -> timestamp / PIN_INTERVAL_MICROS)
+                        .distinct()
+                        .count()
+                >= MIN_STAGGERED_PIN_COUNT;
     }
 
     /**

@@ -25,7 +25,7 @@ final class RowCopyPlanner {
 
     private static final int MAX_TASK_ROW_COUNT = 1 << 22;
 
-    /** Of {@link FileData#computeDiskReadFactor}. A full pool admits a block at its second load, so two are normal. */
+    /** Of {@link FileData#computeLoadCost}. A full pool admits a block at its second load, so two are normal. */
     private static final double MIN_LOAD_COST = 3.5;
 
     private static final double MIN_FURTHER_LOAD_COST = 1.5;
@@ -98,7 +98,7 @@ final class RowCopyPlanner {
         }
 
         boolean isRecent = group.getEndRowId() > table.getNextRowId() - RECENT_ROW_ID_COUNT;
-        return file.computeDiskReadFactor(columnIds)
+        return file.computeLoadCost(columnIds)
                 >= (demand.hasCopies() && !isRecent ? MIN_FURTHER_LOAD_COST : MIN_LOAD_COST);
     }
 }

@@ -185,11 +185,11 @@ public final class FileData extends RowData implements VerifiedCopy {
         return RecordLayout.tryCreate(file, pool, columnIds);
     }
 
-    /** Returns the highest {@link DataFile#computeDiskReadFactor} of {@code columnIds}. */
-    public double computeDiskReadFactor(Set<Integer> columnIds) {
+    /** Returns the highest {@link DataFile#computeLoadCost} of {@code columnIds}. */
+    public double computeLoadCost(Set<Integer> columnIds) {
         double factor = 0;
         for (int columnId : columnIds) {
-            factor = Math.max(factor, file.computeDiskReadFactor(columnId));
+            factor = Math.max(factor, file.computeLoadCost(columnId));
         }
         return factor;
     }
