@@ -35,13 +35,14 @@ record ScanScaling(LoadRun run, int clientCount, Report report) {
             report.putFigure("stripe_speedup", striped.scansPerSecond / whole.scansPerSecond);
             return;
         }
-        Phase baseline = runPhase("no_scans", window.selectPart(0, 0.1), 0, List.of(), cluster);
-        Phase replicas = runPhase("replicas", window.selectPart(0.1, 0.3), clientCount, UNSTRIPED_SETUP, cluster);
-        Phase all = runPhase("all_workers", window.selectPart(0.3, 0.65), clientCount, List.of(), cluster);
+        // The phase without scans is not the first, in which the nodes still compile code.
+        Phase replicas = runPhase("replicas", window.selectPart(0, 0.25), clientCount, UNSTRIPED_SETUP, cluster);
+        Phase baseline = runPhase("no_scans", window.selectPart(0.25, 0.35), 0, List.of(), cluster);
+        Phase all = runPhase("all_workers", window.selectPart(0.35, 0.75), clientCount, List.of(), cluster);
         for (NodeStatus worker : workers.subList(1, workers.size())) {
             cluster.getLocalCluster().killNode(worker.id());
         }
-        Phase one = runPhase("one_worker", window.selectPart(0.65, 1), clientCount, List.of(), cluster);
+        Phase one = runPhase("one_worker", window.selectPart(0.75, 1), clientCount, List.of(), cluster);
         report.putFigure("worker_speedup", all.scansPerSecond / one.scansPerSecond);
         report.putFigure(
                 "worker_over_replica_speed_per_core",
