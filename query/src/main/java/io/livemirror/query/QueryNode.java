@@ -26,7 +26,7 @@ record QueryNode(
         MemoryPool memory,
         PinRegistry pins,
         FragmentCodec codec,
-        RejoiningNodes rejoiningNodes,
+
         NodeCover nodeCover,
         CacheRefresher cacheRefresher) {
     int getId() {

@@ -89,7 +89,6 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 memory,
                 new PinRegistry(transport.getLocalNodeId(), leases),
                 new FragmentCodec(() -> catalogs.getCatalog().features().hasLevel3()),
-                new RejoiningNodes(Clock.SYSTEM),
                 new NodeCover(transport.getLocalNodeId()),
                 new CacheRefresher(stores, timer));
         RemoteFragments remoteFragments = new RemoteFragments(node, timer);

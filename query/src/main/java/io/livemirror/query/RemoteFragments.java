@@ -98,17 +98,14 @@ final class RemoteFragments {
             return;
         }
         switch (type) {
-            case RESULT -> {
-                node.rejoiningNodes().recordResult(senderNodeId);
-                fragment.onResult(message);
-            }
+            case RESULT -> fragment.onResult(message);
             case CHUNK_REQUEST -> fragment.sendChunk((int) message.getLong());
             default -> fragment.onFailure(FragmentFailure.readFrom(message));
         }
     }
 
     void onDisconnected(int nodeId) {
-        node.rejoiningNodes().recordDisconnection(nodeId);
+
         for (RemoteFragment fragment : fragments.values()) {
             if (fragment.getNodeId() == nodeId) {
                 fragment.onFailure(FragmentFailure.createUnavailable(nodeId, "is disconnected"));

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /**
  * Chooses the serving replica that reads each source for one query, and remembers the replicas that failed it. Without
  * failures the choice is stable, so that the aggregate cache hits, unless that replica has not applied the snapshot or
- * is {@linkplain RejoiningNodes warming up}.
+ * is warming up. Such a replica would stall every query, so it gets copies of fragments, whose results are discarded.
  */
 final class ReplicaChooser {
     private static final int NO_NODE = -1;
@@ -44,7 +44,7 @@ final class ReplicaChooser {
     private final QueryNode node;
     private final RemoteFragments remoteFragments;
     private final ClusterWatermarks watermarks;
-    private final RejoiningNodes rejoiningNodes;
+
     private final long timestampMicros;
     private final boolean isNamed;
     private final QueryTask task;
@@ -57,7 +57,7 @@ final class ReplicaChooser {
         this.remoteFragments = remoteFragments;
         this.node = node;
         watermarks = node.watermarks();
-        rejoiningNodes = node.rejoiningNodes();
+
         timestampMicros = snapshot.getTimestampMicros();
         isNamed = snapshot.isNamed();
         this.task = task;
@@ -109,7 +109,8 @@ final class ReplicaChooser {
      * shortly after {@code startNanos} it waits for one that is about to apply it.
      */
     List<Integer> findIdleReplicas(SourceDefinition source, Set<Integer> busyNodeIds, long startNanos) {
-        IntPredicate isIdle = nodeId -> !busyNodeIds.contains(nodeId) && getWarmUpNanos(source, nodeId) == 0;
+        IntPredicate isIdle =
+                nodeId -> !busyNodeIds.contains(nodeId) && !isWarming(source, nodeId, watermarks.getView());
         WatermarkView view = watermarks.getView();
         while (System.nanoTime() - startNanos < USUAL_REPLICA_TIMEOUT_NANOS
                 && listReplicas(source, view).stream()
@@ -156,7 +157,7 @@ final class ReplicaChooser {
             int duration = entry.getValue().size() * getSlowdown(entry.getKey(), view);
             for (SourceDefinition source : entry.getValue()) {
                 int targetId = listAlternatives(source, entry.getKey(), view)
-                        .filter(nodeId -> getWarmUpNanos(source, nodeId) == 0
+                        .filter(nodeId -> !isWarming(source, nodeId, view)
                                 && (sourcesByNode
                                                                 .getOrDefault(nodeId, List.of())
                                                                 .size()
@@ -217,20 +218,20 @@ final class ReplicaChooser {
         return sourcesByNode;
     }
 
-    /** Groups by node the sources that would be read on a replica that is warming up, and are not in {@code assigned}. */
+    /** Groups by node the sources that have a replica which is warming up, and that {@code assigned} reads on a warm one. */
     Map<Integer, List<SourceDefinition>> findWarmingSources(Map<Integer, List<SourceDefinition>> assigned) {
         Map<Integer, List<SourceDefinition>> sourcesByNode = new HashMap<>();
+        WatermarkView view = watermarks.getView();
         assigned.forEach((assignedNodeId, sources) -> {
             for (SourceDefinition source : sources) {
-                int nodeId = source.placement().servingNodeIds().getFirst();
-                if (nodeId != assignedNodeId
-                        && getWarmUpNanos(source, nodeId) > 0
-                        && watermarks.getView().listReplicas(source.id()).stream()
-                                .anyMatch(replica ->
-                                        replica.nodeId() == nodeId && replica.watermarkMicros() >= timestampMicros)) {
-                    sourcesByNode
-                            .computeIfAbsent(nodeId, _ -> new ArrayList<>())
-                            .add(source);
+                for (SourceWatermark.Replica replica : view.listReplicas(source.id())) {
+                    if (replica.isWarming()
+                            && replica.watermarkMicros() >= timestampMicros
+                            && !isWarming(source, assignedNodeId, view)) {
+                        sourcesByNode
+                                .computeIfAbsent(replica.nodeId(), _ -> new ArrayList<>())
+                                .add(source);
+                    }
                 }
             }
         });
@@ -280,16 +281,16 @@ final class ReplicaChooser {
     }
 
     private boolean hasWarmerReplica(SourceDefinition source, int nodeId, WatermarkView view) {
-        return getWarmUpNanos(source, nodeId) > 0
+        return isWarming(source, nodeId, view)
                 && listReplicas(source, view).stream()
                         .anyMatch(replica ->
-                                replica.nodeId() != nodeId && isPreferred(source, replica.nodeId(), nodeId, Set.of()));
+                                !replica.isWarming() && isPreferred(source, replica.nodeId(), nodeId, Set.of(), view));
     }
 
     /** Returns whether a replica that is preferred to {@code nodeId} is about to apply the snapshot. */
     private boolean isUsualReplicaLagSmall(SourceDefinition source, int nodeId, WatermarkView view) {
         for (SourceWatermark.Replica replica : listReplicas(source, view)) {
-            if (isAboutToApply(replica) && isPreferred(source, replica.nodeId(), nodeId, Set.of())) {
+            if (isAboutToApply(replica) && isPreferred(source, replica.nodeId(), nodeId, Set.of(), view)) {
                 return true;
             }
         }
@@ -309,7 +310,8 @@ final class ReplicaChooser {
             }
             hasUsableReplica = true;
             if (replica.watermarkMicros() >= timestampMicros
-                    && (bestNodeId == NO_NODE || isPreferred(source, replica.nodeId(), bestNodeId, preferredNodeIds))) {
+                    && (bestNodeId == NO_NODE
+                            || isPreferred(source, replica.nodeId(), bestNodeId, preferredNodeIds, view))) {
                 bestNodeId = replica.nodeId();
             }
         }
@@ -319,14 +321,15 @@ final class ReplicaChooser {
         return bestNodeId;
     }
 
-    /** Orders replicas by their failures in this query, then by silence, their remaining warm-up, the preference and the placement. */
-    private boolean isPreferred(SourceDefinition source, int nodeId, int otherNodeId, Set<Integer> preferredNodeIds) {
+    /** Orders replicas by their failures in this query, then by silence, warmth, the preference and the placement. */
+    private boolean isPreferred(
+            SourceDefinition source, int nodeId, int otherNodeId, Set<Integer> preferredNodeIds, WatermarkView view) {
         int order = Integer.compare(getFailureCount(nodeId), getFailureCount(otherNodeId));
         if (order == 0) {
             order = Boolean.compare(remoteFragments.isSilent(nodeId), remoteFragments.isSilent(otherNodeId));
         }
         if (order == 0) {
-            order = Long.compare(getWarmUpNanos(source, nodeId), getWarmUpNanos(source, otherNodeId));
+            order = Boolean.compare(isWarming(source, nodeId, view), isWarming(source, otherNodeId, view));
         }
         if (order == 0) {
             order = Boolean.compare(preferredNodeIds.contains(otherNodeId), preferredNodeIds.contains(nodeId));
@@ -339,7 +342,12 @@ final class ReplicaChooser {
         return order < 0;
     }
 
-    private long getWarmUpNanos(SourceDefinition source, int nodeId) {
-        return rejoiningNodes.getRemainingWarmUpNanos(nodeId, source.id());
+    private static boolean isWarming(SourceDefinition source, int nodeId, WatermarkView view) {
+        for (SourceWatermark.Replica replica : view.listReplicas(source.id())) {
+            if (replica.nodeId() == nodeId) {
+                return replica.isWarming();
+            }
+        }
+        return false;
     }
 }

@@ -111,10 +111,10 @@ final class DistributedQueryTest extends QueryTestBase {
     }
 
     @Test
-    void rejoiningNodeGetsCopiesThatNoQueryWaitsFor() throws InterruptedException {
+    void warmingNodeGetsCopiesThatNoQueryWaitsFor() throws InterruptedException {
         cluster.insertRows(1000, 10, 0);
         assertIdRange(startQuery(ALL_ROWS), 30);
-        cluster.network.reportDisconnection(2);
+        cluster.warmingNodeIds.add(2);
         cluster.network.dropMessages(message -> message.senderId() == 2);
         cluster.network.sentMessages.clear();
         QueryResult result = startQuery(ALL_ROWS);

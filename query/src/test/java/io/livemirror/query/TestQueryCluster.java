@@ -75,6 +75,7 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     final TestNetwork network = new TestNetwork();
     final Map<Integer, QueryService> services = new TreeMap<>();
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+    final Set<Integer> warmingNodeIds = ConcurrentHashMap.newKeySet();
     volatile Runnable waitListener = () -> {};
     final Map<Integer, Integer> scanCounts = new ConcurrentHashMap<>();
     volatile long sourceClockMicros;
@@ -371,7 +372,7 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
             List<SourceWatermark.Replica> replicas = getServingNodeIds(sourceId).stream()
                     .filter(nodeId -> !unreachableNodeIds.contains(nodeId))
                     .map(nodeId -> new SourceWatermark.Replica(
-                            nodeId, getStore(nodeId, sourceId).getWatermark()))
+                            nodeId, getStore(nodeId, sourceId).getWatermark(), warmingNodeIds.contains(nodeId)))
                     .sorted(Comparator.comparingLong(SourceWatermark.Replica::watermarkMicros)
                             .reversed())
                     .toList();

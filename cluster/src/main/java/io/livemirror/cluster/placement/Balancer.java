@@ -157,6 +157,10 @@ public final class Balancer implements MessageReceiver {
                     .toList());
         }
         storePlan(catalog, changes, removableNodeIds);
+        for (int nodeId : states.overdueNodeIds()) {
+            LOGGER.warn("Cancelling the planned restart of node {}, which has not stopped", nodeId);
+            updateCatalog(editor -> PlannedRestarts.cancelRestart(editor, nodeId));
+        }
         if (catalog.features().canRaiseLevel(catalog.nodes().keySet())) {
             updateCatalog(this::raiseFeatureLevel);
         }

@@ -12,18 +12,25 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
  * Plans one round of placement changes. A move takes two rounds, so that a source never has too few replicas: one adds a
- * replica, and a later one, after it has caught up, removes the least suitable replica. A leader delays every snapshot
- * while it compiles its code, so balancing moves no leadership to a node that is not warm.
+ * replica, and a later one, once that is warm, removes the least suitable replica.
+ *
+ * <p>A node that is restarting loses its roles like one that is draining. Its sources record their {@linkplain Placement#original
+ * original placement} and return to it, because that node's disk has cached their files.
  */
 final class MovePlanner {
-    /** The bound on the rate of moves: a node receives this many replicas, and more only once it has caught up. */
-    private static final int MAX_ARRIVAL_COUNT = 2;
+    /** The bound on the rate of moves: a node rebuilds this many replicas at a time, or more if they are light. */
+    private static final int MIN_ARRIVAL_COUNT = 2;
+
+    private static final double MAX_ARRIVAL_WEIGHT = 8;
     /** Loads that differ by less than this fraction of the higher one are left alone. */
     private static final double LOAD_TOLERANCE = 0.1;
 
@@ -33,7 +40,7 @@ final class MovePlanner {
     private final IntToDoubleFunction sourceWeights;
     private final PlacementLoads loads;
     private final List<Integer> eligibleNodeIds;
-    private final Map<Integer, Integer> arrivalCounts = new HashMap<>();
+    private final Map<Integer, Set<Integer>> arrivingSourceIds = new HashMap<>();
 
     MovePlanner(
             Catalog catalog, NodeStates nodes, Map<Integer, SourceHealth> healths, IntToDoubleFunction sourceWeights) {
@@ -43,7 +50,7 @@ final class MovePlanner {
         this.sourceWeights = sourceWeights;
         loads = new PlacementLoads(catalog, sourceWeights);
         eligibleNodeIds = catalog.nodes().values().stream()
-                .filter(node -> !node.draining() && !nodes.lostNodeIds().contains(node.id()))
+                .filter(node -> isInService(node.id()) && !node.restarting())
                 .map(NodeDefinition::id)
                 .toList();
     }
@@ -59,17 +66,22 @@ final class MovePlanner {
             SourceHealth health = healths.get(source.id());
             if (health != null && health.isServed(source.placement())) {
                 servedSources.add(source);
-                isSettled &= health.isSettled(source.placement(), eligibleNodeIds);
+                isSettled &=
+                        source.placement().original() == null && health.isSettled(source.placement(), eligibleNodeIds);
                 source.placement().logNodeIds().stream()
                         .filter(nodeId -> !health.readyNodeIds().contains(nodeId))
-                        .forEach(nodeId -> arrivalCounts.merge(nodeId, 1, Integer::sum));
+                        .forEach(nodeId -> getArrivals(nodeId).add(source.id()));
             }
         }
         List<SourceDefinition> changes = new ArrayList<>();
         for (SourceDefinition source : catalog.sources().values()) {
             SourceHealth health = healths.get(source.id());
             if (health != null) {
-                repairPlacement(source, health).map(source::withPlacement).ifPresent(changes::add);
+                Placement placement = trackOriginal(
+                        source.placement(), repairPlacement(source, health).orElse(source.placement()));
+                if (!placement.equals(source.placement())) {
+                    changes.add(source.withPlacement(placement));
+                }
             }
         }
         if (isSettled && changes.isEmpty()) {
@@ -86,7 +98,9 @@ final class MovePlanner {
 
     /** Only the steps that take something from a running node wait for the source to settle. */
     private Optional<Placement> repairPlacement(SourceDefinition source, SourceHealth health) {
-        Optional<Placement> repaired = addMissingReplica(source, Role.SERVING)
+        Optional<Placement> repaired = returnReplica(source, Role.SERVING)
+                .or(() -> returnReplica(source, Role.LOG))
+                .or(() -> addMissingReplica(source, Role.SERVING))
                 .or(() -> addMissingReplica(source, Role.LOG))
                 .or(() -> removeLostReplica(source, Role.SERVING, health))
                 .or(() -> removeLostReplica(source, Role.LOG, health));
@@ -95,7 +109,41 @@ final class MovePlanner {
         }
         return repaired.or(() -> removeSurplusReplica(source, Role.SERVING))
                 .or(() -> removeSurplusReplica(source, Role.LOG))
+                .or(() -> returnReplica(source, Role.LEADER))
                 .or(() -> addMissingReplica(source, Role.LEADER));
+    }
+
+    /** Returns {@code next} with the placement that it must return to, from the start of a planned restart until it has returned. */
+    private Placement trackOriginal(Placement current, Placement next) {
+        Placement original = Objects.requireNonNullElse(current.original(), current);
+        boolean hasReturned = original.logNodeIds().stream().allMatch(eligibleNodeIds::contains)
+                && (current.original() == null || (next.equals(current) && hasSameRoles(current, original)));
+        boolean canReturn = original.logNodeIds().stream().allMatch(this::isInService)
+                && Stream.of(Role.values())
+                        .allMatch(role -> role.getNodeIds(original).size() == loads.getTargetCount(role));
+        return next.withOriginal(canReturn && !hasReturned ? original : null);
+    }
+
+    private static boolean hasSameRoles(Placement first, Placement second) {
+        return Stream.of(Role.values())
+                .allMatch(role -> Set.copyOf(role.getNodeIds(first)).equals(Set.copyOf(role.getNodeIds(second))));
+    }
+
+    private boolean isInService(int nodeId) {
+        NodeDefinition node = catalog.nodes().get(nodeId);
+        return node != null && !node.draining() && !nodes.lostNodeIds().contains(nodeId);
+    }
+
+    /** A restarted node rebuilds all its replicas at once, as it does after a crash. */
+    private Optional<Placement> returnReplica(SourceDefinition source, Role role) {
+        return listOriginalHolders(source.placement(), role).stream()
+                .filter(nodeId -> canTakeRole(source.placement(), role, nodeId))
+                .findFirst()
+                .map(nodeId -> addReplica(source, role, nodeId));
+    }
+
+    private static List<Integer> listOriginalHolders(Placement placement, Role role) {
+        return placement.original() == null ? List.of() : role.getNodeIds(placement.original());
     }
 
     /** Removes a lost node that has been replaced, in the log by a voter, or that never became a voter. */
@@ -121,7 +169,15 @@ final class MovePlanner {
         if (holderIds.size() >= loads.getTargetCount(role)) {
             return Optional.empty();
         }
+        // A member that has the log can serve without a change of voters, which is not worth making for a restart.
+        List<Integer> memberIds = source.placement().logNodeIds().stream()
+                .filter(nodeId -> canTakeRole(source.placement(), role, nodeId))
+                .toList();
+        boolean promotesMember = !memberIds.isEmpty()
+                && role.getNodeIds(source.placement()).stream()
+                        .anyMatch(nodeId -> isInService(nodeId) && !eligibleNodeIds.contains(nodeId));
         return listCandidates(source.placement(), role)
+                .filter(nodeId -> !promotesMember || memberIds.contains(nodeId))
                 .min(loads.compareSuitability(role, holderIds))
                 .map(nodeId -> addReplica(source, role, nodeId));
     }
@@ -150,7 +206,9 @@ final class MovePlanner {
                 ? placement.preferredLeaderId()
                 : Collections.min(
                         remainingIds,
-                        Comparator.<Integer, Boolean>comparing(nodeId -> !isWarm(nodeId))
+                        Comparator.<Integer, Boolean>comparing(nodeId -> !eligibleNodeIds.contains(nodeId))
+                                .thenComparing(nodeId -> !listOriginalHolders(placement, Role.LEADER)
+                                        .contains(nodeId))
                                 .thenComparing(loads.compareSuitability(Role.LEADER, List.of())));
         if (leaderId != placement.preferredLeaderId()) {
             loads.addLoad(leaderId, Role.LEADER, sourceWeights.applyAsDouble(source.id()));
@@ -167,7 +225,6 @@ final class MovePlanner {
                     .filter(nodeId -> !nodeId.equals(leavingId))
                     .toList();
             return listCandidates(source.placement(), role)
-                    .filter(nodeId -> role != Role.LEADER || isWarm(nodeId))
                     .min(loads.compareSuitability(role, remainingIds))
                     .filter(arrivingId -> isImprovement(role, leavingId, arrivingId, remainingIds, weight))
                     .map(arrivingId -> {
@@ -189,16 +246,31 @@ final class MovePlanner {
                 .filter(nodeId ->
                         role != Role.LOG || !placement.servingNodeIds().contains(nodeId))
                 .max(Comparator.<Integer, Boolean>comparing(nodeId -> !eligibleNodeIds.contains(nodeId))
+                        .thenComparing(
+                                nodeId -> !listOriginalHolders(placement, role).contains(nodeId))
                         .thenComparing(loads.compareSuitability(role, holderIds)));
     }
 
     private Stream<Integer> listCandidates(Placement placement, Role role) {
         return eligibleNodeIds.stream()
-                .filter(nodeId -> nodes.runningNodeIds().contains(nodeId)
-                        && !role.getNodeIds(placement).contains(nodeId))
+                .filter(nodeId -> canTakeRole(placement, role, nodeId))
                 .filter(nodeId -> role == Role.LEADER
-                        ? placement.servingNodeIds().contains(nodeId)
-                        : arrivalCounts.getOrDefault(nodeId, 0) < MAX_ARRIVAL_COUNT);
+                        || getArrivals(nodeId).size() < MIN_ARRIVAL_COUNT
+                        || getArrivals(nodeId).stream()
+                                        .mapToDouble(sourceWeights::applyAsDouble)
+                                        .sum()
+                                < MAX_ARRIVAL_WEIGHT);
+    }
+
+    private boolean canTakeRole(Placement placement, Role role, int nodeId) {
+        return eligibleNodeIds.contains(nodeId)
+                && nodes.runningNodeIds().contains(nodeId)
+                && !role.getNodeIds(placement).contains(nodeId)
+                && (role != Role.LEADER || placement.servingNodeIds().contains(nodeId));
+    }
+
+    private Set<Integer> getArrivals(int nodeId) {
+        return arrivingSourceIds.computeIfAbsent(nodeId, _ -> new TreeSet<>());
     }
 
     private Placement addReplica(SourceDefinition source, Role role, int nodeId) {
@@ -207,16 +279,12 @@ final class MovePlanner {
         if (role == Role.LEADER) {
             return assignLeader(placement, placement.servingNodeIds(), nodeId);
         }
-        arrivalCounts.merge(nodeId, 1, Integer::sum);
+        getArrivals(nodeId).add(source.id());
         return new Placement(
                 placement.initialNodeIds(),
                 appendAbsent(placement.logNodeIds(), nodeId),
                 role == Role.SERVING ? appendAbsent(placement.servingNodeIds(), nodeId) : placement.servingNodeIds(),
                 placement.preferredLeaderId());
-    }
-
-    private boolean isWarm(int nodeId) {
-        return nodes.warmNodeIds().contains(nodeId);
     }
 
     /** Queries prefer the first serving replica, so they move with the leadership and are as evenly spread. */

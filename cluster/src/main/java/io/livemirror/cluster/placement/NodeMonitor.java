@@ -13,19 +13,19 @@ import org.jspecify.annotations.Nullable;
 /** Derives the state of each node from its reports in consecutive rounds. */
 final class NodeMonitor {
     static final int RUNNING_ROUND_COUNT = 2;
-    static final int WARM_ROUND_COUNT = 20;
+    static final int OVERDUE_ROUND_COUNT = 900;
     static final int LOST_ROUND_COUNT = 120;
     /** The operator has already given up a node that is draining or has left the catalog. */
     static final int ABANDONED_ROUND_COUNT = 3;
 
-    /** For how many rounds a node has been reporting, serving and silent without interruption. */
-    private record RoundCounts(int reporting, int serving, int silent) {
+    /** For how many rounds a node has been reporting, prepared for a restart and silent without interruption. */
+    private record RoundCounts(int reporting, int prepared, int silent) {
         static final RoundCounts NONE = new RoundCounts(0, 0, 0);
 
-        RoundCounts addRound(@Nullable LoadReport report) {
+        RoundCounts addRound(@Nullable LoadReport report, boolean isPrepared) {
             return report == null
                     ? new RoundCounts(0, 0, silent + 1)
-                    : new RoundCounts(reporting + 1, report.sources().isEmpty() ? 0 : serving + 1, 0);
+                    : new RoundCounts(reporting + 1, isPrepared ? prepared + 1 : 0, 0);
         }
     }
 
@@ -39,8 +39,15 @@ final class NodeMonitor {
                 .forEach(source -> nodeIds.addAll(source.placement().logNodeIds()));
         roundCounts.keySet().retainAll(nodeIds);
         for (int nodeId : nodeIds) {
+            NodeDefinition node = catalog.nodes().get(nodeId);
+            boolean isPrepared = node != null
+                    && node.restarting()
+                    && (roundCounts.getOrDefault(nodeId, RoundCounts.NONE).prepared() > 0
+                            || RestartProgress.compute(catalog, nodeId, reports).isFinished());
+
             roundCounts.put(
-                    nodeId, roundCounts.getOrDefault(nodeId, RoundCounts.NONE).addRound(reports.get(nodeId)));
+                    nodeId,
+                    roundCounts.getOrDefault(nodeId, RoundCounts.NONE).addRound(reports.get(nodeId), isPrepared));
         }
         Set<Integer> expiredNodeIds = selectNodes(counts -> counts.silent() >= LOST_ROUND_COUNT);
         Set<Integer> lostNodeIds = new HashSet<>(expiredNodeIds);
@@ -52,7 +59,7 @@ final class NodeMonitor {
         }
         return new NodeStates(
                 selectNodes(counts -> counts.reporting() >= RUNNING_ROUND_COUNT),
-                selectNodes(counts -> counts.serving() >= WARM_ROUND_COUNT),
+                selectNodes(counts -> counts.prepared() >= OVERDUE_ROUND_COUNT),
                 lostNodeIds,
                 expiredNodeIds);
     }

@@ -6,9 +6,12 @@ import java.util.Set;
  * The balancer's assessment of the nodes in one round.
  *
  * @param runningNodeIds the nodes that have reported in the last rounds
- * @param warmNodeIds the nodes that have served a source for long enough to have compiled their code
+ * @param overdueNodeIds the nodes that were prepared for a restart long ago, and have not stopped
  * @param lostNodeIds the silent nodes whose replicas are replaced
  * @param expiredNodeIds the nodes that have been silent for so long that they can leave the catalog
  */
 record NodeStates(
-        Set<Integer> runningNodeIds, Set<Integer> warmNodeIds, Set<Integer> lostNodeIds, Set<Integer> expiredNodeIds) {}
+        Set<Integer> runningNodeIds,
+        Set<Integer> overdueNodeIds,
+        Set<Integer> lostNodeIds,
+        Set<Integer> expiredNodeIds) {}

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -7,6 +8,12 @@ import java.util.List;
  *
  * @param voting whether it is a voter that has caught up
  * @param serving whether it answers queries and its replay is up to date
+ * @param warming whether it does not run at full speed yet; false below feature level 3
  * @param quorumVoterIds the voters if it leads and has a quorum, and otherwise none
  */
-public record ReplicaStatus(int sourceId, boolean voting, boolean serving, List<Integer> quorumVoterIds) {}
+public record ReplicaStatus(
+        int sourceId,
+        boolean voting,
+        boolean serving,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean warming,
+        List<Integer> quorumVoterIds) {}

@@ -18,5 +18,9 @@ public record SourceWatermark(
     public static final long FINISHED_WATERMARK = Long.MAX_VALUE;
 
     /** A replica on {@code nodeId} that has applied every transaction at or below {@code watermarkMicros}. */
-    public record Replica(int nodeId, long watermarkMicros) {}
+    public record Replica(int nodeId, long watermarkMicros, boolean isWarming) {
+        public Replica(int nodeId, long watermarkMicros) {
+            this(nodeId, watermarkMicros, false);
+        }
+    }
 }

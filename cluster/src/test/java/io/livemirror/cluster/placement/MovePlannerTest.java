@@ -161,6 +161,7 @@ class MovePlannerTest {
 
     @Test
     void nothingIsRemovedWhileAReplicaCatchesUp() {
+        weights = _ -> 10;
         addNodes(1, 3, 1);
         addSources(12);
         addNodes(4, 4, 1);
@@ -219,8 +220,7 @@ class MovePlannerTest {
     }
 
     private List<SourceDefinition> planRound(Set<Integer> settledNodeIds) {
-        Set<Integer> warmNodeIds = new HashSet<>(settledNodeIds);
-        warmNodeIds.removeAll(coldNodeIds);
+
         Set<Integer> readyNodeIds = new HashSet<>(settledNodeIds);
         readyNodeIds.removeAll(joiningNodeIds);
         Map<Integer, SourceHealth> healths = new HashMap<>();
@@ -228,16 +228,15 @@ class MovePlannerTest {
                 .forEach((id, source) -> healths.put(
                         id,
                         new SourceHealth(
+                                source.placement().preferredLeaderId(),
                                 source.placement().logNodeIds().stream()
                                         .filter(nodeId -> !joiningNodeIds.contains(nodeId))
                                         .toList(),
-                                readyNodeIds)));
+                                readyNodeIds,
+                                coldNodeIds)));
         healths.keySet().removeAll(quorumlessSourceIds);
         return new MovePlanner(
-                        catalog,
-                        new NodeStates(settledNodeIds, warmNodeIds, lostNodeIds, lostNodeIds),
-                        healths,
-                        weights)
+                        catalog, new NodeStates(settledNodeIds, Set.of(), lostNodeIds, lostNodeIds), healths, weights)
                 .planRound();
     }
 

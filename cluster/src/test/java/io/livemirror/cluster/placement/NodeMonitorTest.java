@@ -10,23 +10,25 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class NodeMonitorTest {
-    private final Catalog catalog = createCatalog();
+    private Catalog catalog = createCatalog();
     private final NodeMonitor monitor = new NodeMonitor();
     private final LoadReport emptyReport = new LoadReport(List.of(), List.of());
-    private final LoadReport servingReport = new LoadReport(List.of(new LoadReport.SourceLoad(1, 0, 0)), List.of());
 
     @Test
-    void nodeIsWarmAfterServingWithoutInterruption() {
-        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT, Map.of(1, emptyReport))
-                        .warmNodeIds())
+    void preparedNodeIsOverdueOnlyIfItKeepsRunning() {
+        assertThat(addRounds(NodeMonitor.OVERDUE_ROUND_COUNT, Map.of(1, emptyReport))
+                        .overdueNodeIds())
                 .isEmpty();
-        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT, Map.of(1, servingReport))
-                        .warmNodeIds())
-                .containsExactly(1);
-        addRounds(1, Map.of());
-        assertThat(addRounds(NodeMonitor.WARM_ROUND_COUNT - 1, Map.of(1, servingReport))
-                        .warmNodeIds())
+        CatalogEditor editor = new CatalogEditor(catalog);
+        editor.putNode(catalog.nodes().get(1).withRestarting(true));
+        catalog = editor.build();
+        assertThat(addRounds(NodeMonitor.OVERDUE_ROUND_COUNT - 1, Map.of(1, emptyReport))
+                        .overdueNodeIds())
                 .isEmpty();
+        assertThat(addRounds(1, Map.of(1, emptyReport)).overdueNodeIds()).containsExactly(1);
+        NodeStates states = addRounds(NodeMonitor.LOST_ROUND_COUNT - 1, Map.of());
+        assertThat(states.overdueNodeIds()).isEmpty();
+        assertThat(states.lostNodeIds()).isEmpty();
     }
 
     @Test

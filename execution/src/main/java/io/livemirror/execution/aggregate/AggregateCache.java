@@ -338,6 +338,11 @@ final class AggregateCache {
             return lastAggregate;
         }
 
+        boolean isInFirstScan() {
+            ContinuousRefresh refresh = continuousRefresh.get();
+            return refresh != null && refresh.isScanning();
+        }
+
         RunActivity getActivity() {
             return activity;
         }

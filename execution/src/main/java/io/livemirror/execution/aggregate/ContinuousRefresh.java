@@ -75,6 +75,10 @@ public final class ContinuousRefresh extends CacheRefresh {
         hasEnded = true;
     }
 
+    boolean isScanning() {
+        return !hasEnded && !incompleteSourceIds.isEmpty();
+    }
+
     /** Returns whether a repetition has work now. */
     public boolean isDue() {
         return mayScan() || activity.getNanosSinceSuccess() > MAX_RUN_INTERVAL_NANOS;

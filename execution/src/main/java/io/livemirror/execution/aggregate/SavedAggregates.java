@@ -43,6 +43,11 @@ public final class SavedAggregates {
         this.clock = clock;
     }
 
+    /** Returns whether a cached query still scans a source, because no checkpoint had its current partials. */
+    public boolean hasIncompleteAggregates() {
+        return cache.listQueries().stream().anyMatch(AggregateCache.Query::isInFirstScan);
+    }
+
     /** Does not block. */
     public boolean mayHaveAggregates(int sourceId) {
         return cache.getLargeSourceNames().containsKey(sourceId);

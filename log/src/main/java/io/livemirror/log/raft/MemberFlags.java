@@ -20,7 +20,7 @@ final class MemberFlags {
     /** It asks all members to delay new data: for its application if it leads, or because an open transaction exhausts its node. */
     static final int STOPS_WRITER = 1 << 5;
 
-    /** Its node is rebuilding the application of some group, or has just finished. */
+    /** Its application does not run at full speed yet. */
     static final int WARMING_UP = 1 << 6;
 
     /** It runs the application, which has lost a part of its state. */

@@ -659,10 +659,6 @@ public final class RaftGroup {
                 .toList();
     }
 
-    boolean isRecovering() {
-        return applicationState == ApplicationState.RECOVERING;
-    }
-
     TargetMembership getTarget() {
         return target;
     }

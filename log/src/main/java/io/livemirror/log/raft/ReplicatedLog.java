@@ -60,7 +60,7 @@ public final class ReplicatedLog implements Closeable {
     private boolean hasFeatureLevel2;
     private boolean stopping;
     private boolean diskStalled;
-    private boolean isWarmingUp;
+
     private long stallNanos;
 
     /**
@@ -210,8 +210,7 @@ public final class ReplicatedLog implements Closeable {
     int computeFlags(RaftGroup group) {
         return (isFull(group) ? MemberFlags.LOG_FULL : 0)
                 | (arbiter.stopsWriter(group) && !diskStalled ? MemberFlags.STOPS_WRITER : 0)
-                | (stopping || diskStalled ? MemberFlags.AVOIDS_LEADERSHIP : 0)
-                | (isWarmingUp ? MemberFlags.WARMING_UP : 0);
+                | (stopping || diskStalled ? MemberFlags.AVOIDS_LEADERSHIP : 0);
     }
 
     int getWindowBytes() {
@@ -347,10 +346,7 @@ public final class ReplicatedLog implements Closeable {
 
     private void tick() {
         diskStalled = wal.getWriteAgeNanos() > options.electionTimeoutNanos();
-        if (groups.values().stream().anyMatch(RaftGroup::isRecovering)) {
-            transferSchedule.recordRecovery(getNowNanos());
-        }
-        isWarmingUp = transferSchedule.isWarmingUp(getNowNanos());
+
         catchUpWindows.clear();
         long firstPosition = wal.getEndPosition();
         // The first group that wants a transfer gets it. A small one lets a restarted successor compile its code.

@@ -3,20 +3,16 @@ package io.livemirror.log.raft;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Paces the leadership transfers from and to one node. Each transfer delays its source by a few round trips, and gives
+ * Paces the leadership transfers from one node. Each transfer delays its source by a few round trips, and gives
  * the successor work for which it may not have compiled code yet. journal/decisions/rejoin.md has the measurements.
  */
 final class TransferSchedule {
     private static final long OPTIONAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Lets the compiler of a restarted JVM catch up. */
-    private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-    private long warmUpEndNanos;
     private long nextOptionalNanos;
 
     TransferSchedule(long nowNanos) {
-        warmUpEndNanos = nowNanos;
+
         nextOptionalNanos = nowNanos;
     }
 
@@ -27,14 +23,5 @@ final class TransferSchedule {
         }
         nextOptionalNanos = nowNanos + OPTIONAL_INTERVAL_NANOS;
         return true;
-    }
-
-    /** Records that this node is restoring a snapshot or applying a backlog. */
-    void recordRecovery(long nowNanos) {
-        warmUpEndNanos = nowNanos + WARM_UP_NANOS;
-    }
-
-    boolean isWarmingUp(long nowNanos) {
-        return nowNanos - warmUpEndNanos < 0;
     }
 }

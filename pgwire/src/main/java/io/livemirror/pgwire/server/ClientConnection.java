@@ -34,6 +34,8 @@ final class ClientConnection {
     private final Semaphore sessionPermits;
     private volatile long closeDeadlineNanos = System.nanoTime() + LOGIN_TIMEOUT_NANOS;
     private volatile boolean isTerminated;
+    private volatile boolean isClosing;
+    private volatile boolean isInRequest;
     private volatile @Nullable Established established;
 
     ClientConnection(Socket tcpSocket, SqlService service, PgwireOptions options, Semaphore sessionPermits) {
@@ -88,6 +90,18 @@ final class ClientConnection {
         }
     }
 
+    /** Ends the connection from any thread, once it has answered the request that it has begun. */
+    void terminateAfterRequest() {
+        isClosing = true;
+        if (!isInRequest) {
+            terminate();
+        }
+    }
+
+    boolean isInRequest() {
+        return isInRequest;
+    }
+
     /** Closes a connection that missed its deadline, and stops the long statement of a client that has gone. */
     void checkLiveness() {
         Established current = established;
@@ -131,6 +145,12 @@ final class ClientConnection {
             handler.sendReadyForQuery();
             while (handler.handleMessage(readMessage(socket, session))) {
                 session.getMemory().finishRequest();
+                if (handler.isReadyForQuery()) {
+                    isInRequest = false;
+                    if (isClosing) {
+                        throw createTermination();
+                    }
+                }
             }
         } finally {
             sessionPermits.release();
@@ -142,6 +162,7 @@ final class ClientConnection {
         try {
             FrontendMessage message = socket.readMessage(
                     MessageReader.MAX_MESSAGE_BYTES, timeoutMillis, session.getMemory()::reserveMessage);
+            isInRequest = true;
             if (isTerminated) {
                 throw createTermination();
             }

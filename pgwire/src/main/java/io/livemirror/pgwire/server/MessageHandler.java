@@ -30,6 +30,8 @@ final class MessageHandler {
     /** After an error in the extended protocol, messages are discarded until Sync. */
     private boolean isSkippingToSync;
 
+    private boolean isReadyForQuery;
+
     MessageHandler(Session session, ResponseEncoder responses) {
         this.session = session;
         this.responses = responses;
@@ -37,6 +39,7 @@ final class MessageHandler {
 
     /** Handles a message and reports its errors. Returns false for Terminate; an exception also ends the connection. */
     boolean handleMessage(FrontendMessage message) {
+        isReadyForQuery = false;
         char type = message.getType();
         if (type == 'X') {
             return false;
@@ -73,7 +76,13 @@ final class MessageHandler {
         return true;
     }
 
+    /** Returns whether the last message ended a request. */
+    boolean isReadyForQuery() {
+        return isReadyForQuery;
+    }
+
     void sendReadyForQuery() {
+        isReadyForQuery = true;
         session.enterIdleState(responses::writeParameterStatus);
         responses.writeReadyForQuery(session.getTransactionIndicator());
         responses.flush();

@@ -58,6 +58,15 @@ public final class PgwireServer implements AutoCloseable {
         return listener.getLocalPort();
     }
 
+    /** Stops listening, and ends each connection after its running request. Returns when none is left, or at {@code deadlineNanos}. */
+    public void finishRequests(long deadlineNanos) throws IOException {
+        listener.close();
+        connections.forEach(ClientConnection::terminateAfterRequest);
+        while (connections.stream().anyMatch(ClientConnection::isInRequest) && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+        }
+    }
+
     /** Stops listening, and ends each connection with SQLSTATE 57P01. */
     @Override
     public void close() throws IOException {

@@ -1,8 +1,6 @@
 package io.livemirror.server.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +14,6 @@ import picocli.CommandLine.Parameters;
 /** {@code livemirror admin}. */
 @Command(name = "admin", description = "Changes a running cluster, through a node's HTTP port.")
 final class AdminCommand {
-    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     @Command(
             name = "drain",
@@ -29,22 +26,25 @@ final class AdminCommand {
                             showDefaultValue = Visibility.NEVER)
                     int nodeId)
             throws IOException, InterruptedException {
-        String previousMessage = "";
-        while (true) {
-            JsonNode response = target.performAction("drain", Map.of("node_id", nodeId));
-            String message = response.path("message").asText();
-            if (!message.equals(previousMessage)) {
-                System.out.println(message);
-            }
-            if (response.path("finished").asBoolean()) {
-                return;
-            }
-            previousMessage = message;
-            Thread.sleep(POLL_INTERVAL);
-        }
+        target.completeAction("drain", nodeId);
     }
 
-    @Command(name = "undrain", description = "Lets a drained node hold replicas again.")
+    @Command(
+            name = "prepare-restart",
+            description =
+                    "Lends a node's roles to other nodes until it has restarted, and returns when it can stop without a pause.")
+    void prepareRestart(
+            @Mixin HttpServerOptions target,
+            @Parameters(
+                            paramLabel = "NODE_ID",
+                            description = "The node's id in system.nodes.",
+                            showDefaultValue = Visibility.NEVER)
+                    int nodeId)
+            throws IOException, InterruptedException {
+        target.completeAction("prepare-restart", nodeId);
+    }
+
+    @Command(name = "undrain", description = "Reverses drain or prepare-restart.")
     void undrainNode(
             @Mixin HttpServerOptions target,
             @Parameters(

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import io.livemirror.server.config.NodeConfig;
+import io.livemirror.server.local.ClusterMaintenance;
 import io.livemirror.server.local.LocalCluster;
 import io.livemirror.server.local.LocalClusterOptions;
 import io.livemirror.server.local.NodeStatus;
@@ -90,6 +91,16 @@ final class ClusterCommand {
         } else {
             printNodes(nodes);
         }
+    }
+
+    @Command(name = "restart", description = "Restarts the nodes one at a time, while the others do their work.")
+    void restartCluster(
+            @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = DIRECTORY_DESCRIPTION)
+                    Path directory)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = new LocalCluster(directory);
+        new ClusterMaintenance(cluster, System.out::println).restartNodes();
+        printNodes(cluster.getStatus());
     }
 
     @Command(name = "stop", description = "Stops the nodes. Their data stays.")

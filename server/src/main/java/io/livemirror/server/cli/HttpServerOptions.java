@@ -23,6 +23,12 @@ final class HttpServerOptions {
         System.out.println(performAction(action, request).path("message").asText());
     }
 
+    void completeAction(String action, int nodeId) throws IOException, InterruptedException {
+        try (AdministrationClient client = connect()) {
+            client.completeAction(action, nodeId, System.out::println);
+        }
+    }
+
     JsonNode performAction(String action, Map<String, Object> request) throws IOException, InterruptedException {
         try (AdministrationClient client = connect()) {
             return client.performAction(action, request, JsonNode.class);

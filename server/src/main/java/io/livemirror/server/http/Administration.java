@@ -11,6 +11,8 @@ import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.backup.BackupService;
 import io.livemirror.cluster.identity.NodeReplacement;
 import io.livemirror.cluster.identity.StoreAdoption;
+import io.livemirror.cluster.placement.PlannedRestarts;
+import io.livemirror.cluster.placement.RestartProgress;
 import io.livemirror.cluster.recovery.RecoveryRequest;
 import io.livemirror.cluster.recovery.SourceRecovery;
 import io.livemirror.core.error.LivemirrorException;
@@ -29,6 +31,7 @@ public record Administration(
         CatalogService catalogs,
         SourceRecovery recovery,
         NodeReplacement replacement,
+        PlannedRestarts restarts,
         BackupService backups,
         IntConsumer rowDiscarding) {
     /** A message for the operator, and whether the action has taken its full effect. */
@@ -61,6 +64,11 @@ public record Administration(
                 setDraining(
                         request.path("node_id").asInt(),
                         request.path("draining").asBoolean(true));
+            case "prepare-restart" -> {
+                RestartProgress progress =
+                        restarts.prepareRestart(request.path("node_id").asInt());
+                yield new Outcome(progress.formatMessage(), progress.isFinished());
+            }
             case "replace-node" -> replaceNode(request.path("node_id").asInt());
             case "serving-replicas" ->
                 setServingReplicaCount(request.path("count").asInt());

@@ -11,12 +11,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Calls the actions of {@link Administration} on one node, over connections that it reuses. Thread-safe. */
 public final class AdministrationClient implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
     /** A recovery lists the objects of every source. */
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final Credentials credentials;
     private final String server;
@@ -33,6 +36,32 @@ public final class AdministrationClient implements AutoCloseable {
     public <T> T performAction(String action, Map<String, Object> request, Class<T> responseType)
             throws IOException, InterruptedException {
         return HttpResponse.JSON.readValue(sendAction(action, request), responseType);
+    }
+
+    /** Repeats an action on {@code nodeId} until it has taken its full effect. {@code listener} receives each new message. */
+    public void completeAction(String action, int nodeId, Consumer<String> listener)
+            throws IOException, InterruptedException {
+        String previousMessage = "";
+        while (true) {
+            Administration.Outcome outcome =
+                    performAction(action, Map.of("node_id", nodeId), Administration.Outcome.class);
+            if (!outcome.message().equals(previousMessage)) {
+                listener.accept(outcome.message());
+            }
+            if (outcome.finished()) {
+                return;
+            }
+            previousMessage = outcome.message();
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    public boolean isWarm() throws IOException, InterruptedException {
+        HttpRequest request = credentials
+                .prepareHttpRequest(server, "/health/warm")
+                .timeout(RESPONSE_TIMEOUT)
+                .build();
+        return client.send(request, BodyHandlers.discarding()).statusCode() == HttpURLConnection.HTTP_OK;
     }
 
     /** Returns the body of a successful response, and throws the error of any other. */

@@ -3,7 +3,6 @@ package io.livemirror.server.http;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
-import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -21,14 +20,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Base64;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps HTTP requests to the node's services. Every path but the health checks needs a role. */
 public record HttpRoutes(
         Authenticator authenticator,
-        BooleanSupplier readiness,
+        Supplier<NodeHealth> health,
         Supplier<String> metrics,
         SqlService sql,
         Administration administration)
@@ -44,8 +42,8 @@ public record HttpRoutes(
     public HttpResponse respond(
             String method, String path, @Nullable String authorization, byte[] body, String clientAddress)
             throws IOException {
-        if (isHealthCheck(path)) {
-            return reportHealth(path, readiness.getAsBoolean());
+        if (NodeHealth.isHealthCheck(path)) {
+            return health.get().createResponse(path);
         }
         RoleDefinition role = authenticate(authenticator, authorization, clientAddress);
         if (path.startsWith("/api/")) {
@@ -60,16 +58,6 @@ public record HttpRoutes(
                     metrics.get().getBytes(UTF_8));
         }
         return readConsoleFile(path.equals("/") ? "/index.html" : path);
-    }
-
-    static boolean isHealthCheck(String path) {
-        return path.equals("/health") || path.equals("/health/ready");
-    }
-
-    static HttpResponse reportHealth(String path, boolean isReady) {
-        return HttpResponse.createJson(
-                isReady || path.equals("/health") ? HTTP_OK : HTTP_UNAVAILABLE,
-                Map.of("alive", true, "ready", isReady));
     }
 
     static void requireAdministrator(RoleDefinition role) {

@@ -26,8 +26,8 @@ public record WaitingRoutes(Authenticator authenticator, Supplier<String> reason
     @Override
     public HttpResponse respond(
             String method, String path, @Nullable String authorization, byte[] body, String clientAddress) {
-        if (HttpRoutes.isHealthCheck(path)) {
-            return HttpRoutes.reportHealth(path, false);
+        if (NodeHealth.isHealthCheck(path)) {
+            return NodeHealth.NOT_READY.createResponse(path);
         }
         RoleDefinition role = HttpRoutes.authenticate(authenticator, authorization, clientAddress);
         if (!path.equals(HttpRoutes.ADMINISTRATION_PREFIX + actionName)) {

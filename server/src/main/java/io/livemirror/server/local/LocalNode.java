@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 /** The process and files of one node of a local cluster. Only the node's own state is in its data directory. */
 final class LocalNode {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
-    private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Path SETSID = Path.of("/usr/bin/setsid");

@@ -13,6 +13,7 @@ import io.livemirror.cluster.identity.NodeReplacement;
 import io.livemirror.cluster.identity.StoreAdoption;
 import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
+import io.livemirror.cluster.placement.PlannedRestarts;
 import io.livemirror.cluster.placement.ReplicaShortage;
 import io.livemirror.cluster.recovery.CommitRecorder;
 import io.livemirror.cluster.recovery.PeerCalls;
@@ -55,6 +56,7 @@ import io.livemirror.server.config.NodeConfig;
 import io.livemirror.server.http.Administration;
 import io.livemirror.server.http.HttpListener;
 import io.livemirror.server.http.HttpRoutes;
+import io.livemirror.server.http.NodeHealth;
 import io.livemirror.server.ingest.IngestServer;
 import io.livemirror.server.security.Authenticator;
 import io.livemirror.server.security.SecurityDirectory;
@@ -72,6 +74,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -80,6 +83,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,6 +109,7 @@ final class Node {
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
 
     private volatile boolean acceptsSql;
+    private @Nullable NodeShutdown shutdown;
 
     private Node(NodeConfig config) {
         this.config = config;
@@ -123,12 +128,11 @@ final class Node {
 
     void close() {
         LOGGER.info("Node {} is stopping", config.node().id());
-        for (AutoCloseable service : services.reversed()) {
-            try {
-                service.close();
-            } catch (Exception e) {
-                LOGGER.warn("{} did not stop cleanly", service.getClass().getSimpleName(), e);
-            }
+        acceptsSql = false;
+        try {
+            Objects.requireNonNull(shutdown).stopNode(List.copyOf(services.reversed()));
+        } catch (IOException | InterruptedException e) {
+            LOGGER.warn("The node did not stop cleanly", e);
         }
     }
 
@@ -181,6 +185,7 @@ final class Node {
                 storage,
                 fatalErrorHandler));
         SnapshotService snapshots = addService(SnapshotService.start(catalogs, objectStore, storage, host));
+        host.setWarmUpMeter(() -> Warmup.measureWork(storage.getBufferPool()));
         registration.watchReadiness(host::isReady);
         addService(new DelayMonitor());
         // With S3, the log's changes are written to the bucket, and the cache frees the space that local files need.
@@ -230,7 +235,9 @@ final class Node {
                 Clock.SYSTEM,
                 security != null)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
-        addService(Balancer.start(catalogs, transport, () -> host.callNode(LoadReport::collect)));
+        Supplier<LoadReport> loadReports = () -> host.callNode(LoadReport::collect);
+        addService(Balancer.start(catalogs, transport, loadReports));
+        PlannedRestarts restarts = new PlannedRestarts(catalogs, peerCalls, loadReports);
         addService(new CommitRecorder(
                         objectStore, transport.getLocalNodeId(), () -> host.callNode(SourceNode::listPartialCommits))
                 .startPolling());
@@ -241,7 +248,7 @@ final class Node {
         BackupService backups =
                 addService(new BackupService(catalogs, objectStore, storage, peerCalls, host, tableFiles));
         Administration administration =
-                new Administration(catalogs, recovery, replacement, backups, host::discardUnreadableRows);
+                new Administration(catalogs, recovery, replacement, restarts, backups, host::discardUnreadableRows);
         startListeners(
                 catalogs,
                 host,
@@ -251,9 +258,12 @@ final class Node {
         // A client that is refused tries another node. One that is accepted now would wait for seconds.
         if (waitUntilReady(host)) {
             warmup.finish();
+            if (ReplicaShortage.isReturning(catalogs.getCatalog(), config.node().id())) {
+                warmup.repeatQueryUntil(() -> hasAllReplicas(catalogs, host) && host.isWarm());
+            }
         }
         addService(OperatorWarmup.start(sql, queries::countTasks));
-        addService(new PgwireServer(
+        PgwireServer sqlServer = addService(new PgwireServer(
                 sql,
                 new PgwireOptions(
                         config.createListenAddress(config.node().sqlPort()),
@@ -262,6 +272,7 @@ final class Node {
                         Math.min(
                                 PgwireOptions.DEFAULT_MAX_CONNECTION_COUNT,
                                 MemoryLayout.computeMaxConnectionCount(config.memoryBytes())))));
+        shutdown = new NodeShutdown(restarts, host, sqlServer, propagator::isStoreUnavailable);
         acceptsSql = true;
         // Stops first, while the ingest port can still redirect senders to the new leaders.
         addService(host::transferLeaderships);
@@ -370,15 +381,19 @@ final class Node {
                 config.createListenAddress(node.httpPort()),
                 createTls(SecurityDirectory::createJdkListenerTls),
                 node.host(),
-                new HttpRoutes(authenticator, () -> isReady(catalogs, host), metrics::scrape, sql, administration)));
+                new HttpRoutes(
+                        authenticator, () -> checkHealth(catalogs, host), metrics::scrape, sql, administration)));
+    }
+
+    private NodeHealth checkHealth(CatalogService catalogs, SourceHost host) {
+        return acceptsSql && hasAllReplicas(catalogs, host)
+                ? new NodeHealth(true, host.isWarm())
+                : NodeHealth.NOT_READY;
     }
 
     /** A rolling restart stops the next node once this is true, so it also waits for replicas that have yet to be placed. */
-    private boolean isReady(CatalogService catalogs, SourceHost host) {
-        return acceptsSql
-                && !ReplicaShortage.needsNode(
-                        catalogs.getCatalog(), config.node().id())
-                && host.isReady();
+    private boolean hasAllReplicas(CatalogService catalogs, SourceHost host) {
+        return !ReplicaShortage.needsNode(catalogs.getCatalog(), config.node().id()) && host.isReady();
     }
 
     private static boolean waitUntilReady(SourceHost host) {

@@ -2,15 +2,24 @@ package io.livemirror.server.node;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.cluster.source.host.WarmUpWork;
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.KernelWarmup;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.execution.aggregate.SavedAggregates;
 import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.session.SqlService;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +37,9 @@ final class Warmup {
 
     /** Bounds the delay of readiness on a machine whose compiler is busy. */
     private static final int KERNEL_TIMEOUT_SECONDS = 10;
+
+    private static final Duration REPETITION_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration REPETITION_INTERVAL = Duration.ofMillis(20);
 
     private final Catalog catalog;
     private final SqlService sql;
@@ -60,12 +72,37 @@ final class Warmup {
             return;
         }
         firstQuery.join();
+        runDistributedQuery();
+        kernels.join();
+    }
+
+    /** Compiles the gateway's code until {@code isWarm} holds. Ends early if the other nodes cannot answer queries meanwhile. */
+    void repeatQueryUntil(BooleanSupplier isWarm) {
+        long deadlineNanos = System.nanoTime() + REPETITION_TIMEOUT.toNanos();
+        while (!isWarm.getAsBoolean()
+                && System.nanoTime() - deadlineNanos < 0
+                && !catalog.tables().isEmpty()
+                && runDistributedQuery()) {
+            LockSupport.parkNanos(REPETITION_INTERVAL.toNanos());
+        }
+    }
+
+    private boolean runDistributedQuery() {
         TableSchema table = catalog.tables().values().iterator().next().schema();
-        runQuery("SELECT count(*), now() FROM (SELECT * FROM %s.%s LIMIT 1) first_row"
+        return runQuery("SELECT count(*), now() FROM (SELECT * FROM %s.%s LIMIT 1) first_row"
                 .formatted(
                         PostgresNames.quoteIdentifier(table.schemaName()),
                         PostgresNames.quoteIdentifier(table.name())));
-        kernels.join();
+    }
+
+    static WarmUpWork measureWork(BufferPool pool) {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        return new WarmUpWork(
+                compiler == null ? 0 : compiler.getTotalCompilationTime(),
+                pool.getLoadedBytes(),
+                pool.getUsedBytes(),
+                Arrays.stream(BufferPool.Region.values()).anyMatch(pool::isEvicting),
+                SavedAggregates.SHARED.hasIncompleteAggregates());
     }
 
     private boolean runQuery(String query) {

@@ -118,6 +118,9 @@ public final class Benchmark {
             if (settings.scenario().hasEvent()) {
                 run.getChanges().setPeakRateFactor(ChangeMix.OVERLOAD_FACTOR);
             }
+            if (settings.scenario().hasMaintenance() || settings.scenario().killsNodes()) {
+                run.enableResending();
+            }
             run.startLoad(settings.startMicros());
             long measurementStartMicros = run.getStartMicros() + Timestamps.toMicros(settings.warmUp());
             TimeWindow window = new TimeWindow(
@@ -131,8 +134,14 @@ public final class Benchmark {
             ScanComparison comparison = new ScanComparison(run, cluster, report, progress);
             ScenarioEvent event =
                     settings.scenario().hasEvent() ? new ScenarioEvent(settings.scenario(), window, report) : null;
+            MaintenanceEvent maintenance = settings.scenario().hasMaintenance()
+                    ? new MaintenanceEvent(settings.scenario(), window, report, progress)
+                    : null;
             FutureTask<Boolean> background = new FutureTask<>(() -> {
                 activity.runActivity();
+                if (maintenance != null) {
+                    maintenance.runEvent(Objects.requireNonNull(cluster));
+                }
                 if (event != null) {
                     event.runEvent(run.getChanges().getFeeds(), cluster);
                 }
@@ -156,6 +165,9 @@ public final class Benchmark {
                     .toList();
             List<TimeWindow> disruptions = new ArrayList<>(activity.getDisruptions());
             double changeRate = load.changeRate();
+            if (maintenance != null) {
+                maintenance.reportSteps(ordinaryQueries);
+            }
             if (event != null) {
                 disruptions.add(event.evaluateRecovery(ordinaryQueries));
                 event.reportCosts(disruptions.getLast(), history.acknowledgements(), monitor);

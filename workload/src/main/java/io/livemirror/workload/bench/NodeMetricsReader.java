@@ -35,7 +35,11 @@ public final class NodeMetricsReader implements AutoCloseable {
 
     /** Returns each node's text, which is empty if the node does not answer. */
     List<String> readMetrics() {
-        return endpoints.httpAddresses().stream().map(this::fetchMetrics).toList();
+        return readMetrics(endpoints.httpAddresses());
+    }
+
+    List<String> readMetrics(List<String> httpAddresses) {
+        return httpAddresses.stream().map(this::fetchMetrics).toList();
     }
 
     static double sumCpuSeconds(List<String> metrics) {

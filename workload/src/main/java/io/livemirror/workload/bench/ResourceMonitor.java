@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,8 +35,11 @@ final class ResourceMonitor implements AutoCloseable {
                     + " FROM system.tables WHERE table_name <> 'hub_load' GROUP BY table_name";
 
     private final @Nullable ManagedCluster cluster;
+    private final CounterTotals counters = new CounterTotals();
+    private final Map<String, Map<String, Double>> labeledTotals = new HashMap<>();
     private final QuerySession session;
     private final NodeMetricsReader metricsReader;
+    private final int nodeCount;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
     private final List<ResourceSample> samples = new CopyOnWriteArrayList<>();
@@ -43,6 +47,7 @@ final class ResourceMonitor implements AutoCloseable {
     /** Starts sampling. Without a local {@code cluster}, processor time and memory come from the nodes' metrics. */
     ResourceMonitor(ClusterEndpoints endpoints, @Nullable ManagedCluster cluster) throws IOException {
         metricsReader = new NodeMetricsReader(endpoints);
+        nodeCount = endpoints.httpAddresses().size();
         this.cluster = cluster;
         this.session = new QuerySession(endpoints, 0, new QuerySession.Settings(TIMEOUT, Duration.ZERO, true));
         var _ = executor.scheduleWithFixedDelay(() -> samples.add(takeSample()), 0, 1, TimeUnit.SECONDS);
@@ -94,7 +99,8 @@ final class ResourceMonitor implements AutoCloseable {
 
     private ResourceSample takeSample() {
         List<List<String>> tables = readTables();
-        List<String> metrics = metricsReader.readMetrics();
+        List<String> metrics =
+                cluster == null ? metricsReader.readMetrics() : metricsReader.readMetrics(cluster.listHttpAddresses());
         double[] tableSums = IntStream.range(0, 4)
                 .mapToDouble(index -> tables.isEmpty() ? Double.NaN : WorkloadQuery.sumColumn(tables, index))
                 .toArray();
@@ -103,10 +109,8 @@ final class ResourceMonitor implements AutoCloseable {
         return new ResourceSample(
                 Timestamps.getCurrentMicros(),
                 cluster == null
-                        ? NodeMetricsReader.sumCpuSeconds(metrics)
-                        : processes.stream()
-                                .mapToDouble(ResourceMonitor::readCpuSeconds)
-                                .sum(),
+                        ? sumMetric(metrics, "process_cpu_time_ns_total") / 1e9
+                        : sumOverProcesses(processes, "cpu", ResourceMonitor::readCpuSeconds),
                 readCpuSeconds(ProcessHandle.current()),
                 (cluster == null
                                 ? metrics.stream()
@@ -117,13 +121,8 @@ final class ResourceMonitor implements AutoCloseable {
                                                         readProcessFile(process, "status"), "(?:RssAnon|RssShmem):")))
                         .max()
                         .orElse(Double.NaN),
-                metrics.stream()
-                        .mapToDouble(text -> sumValues(text, "livemirror_log_written_bytes_total"))
-                        .sum(),
-                metrics.stream()
-                        .mapToDouble(text -> sumValues(text, "livemirror_log_stall_seconds_total"))
-                        .average()
-                        .orElse(Double.NaN),
+                sumMetric(metrics, "livemirror_log_written_bytes_total"),
+                sumMetric(metrics, "livemirror_log_stall_seconds_total") / nodeCount,
                 sumIoBytes(processes, "write_bytes:"),
                 diskBytes,
                 tableSums[0],
@@ -137,21 +136,39 @@ final class ResourceMonitor implements AutoCloseable {
                 tableSums[2],
                 tableSums[3],
                 sumIoBytes(processes, "read_bytes:"),
-                metrics.stream()
-                        .mapToDouble(text -> sumValues(text, "livemirror_buffer_pool_loaded_bytes_total"))
-                        .sum(),
-                metrics.contains("")
-                        ? Map.of()
-                        : ResourceSample.LABELED_COUNTER_NAMES.stream()
-                                .collect(Collectors.toMap(
-                                        name -> name, name -> NodeMetricsReader.sumByLabel(metrics, name))));
+                sumMetric(metrics, "livemirror_buffer_pool_loaded_bytes_total"),
+                ResourceSample.LABELED_COUNTER_NAMES.stream()
+                        .collect(Collectors.toMap(name -> name, name -> sumMetricByLabel(metrics, name))));
     }
 
-    private static double sumIoBytes(List<ProcessHandle> processes, String field) {
-        return processes.stream()
-                .mapToDouble(process -> sumValues(readProcessFile(process, "io"), field))
-                .reduce(Double::sum)
-                .orElse(Double.NaN);
+    private double sumMetric(List<String> metrics, String name) {
+        for (int nodeIndex = 0; nodeIndex < metrics.size(); nodeIndex++) {
+            counters.addReading(name, nodeIndex, sumValues(metrics.get(nodeIndex), name));
+        }
+        return counters.getTotal(name);
+    }
+
+    private Map<String, Double> sumMetricByLabel(List<String> metrics, String name) {
+        Map<String, Double> totals = labeledTotals.computeIfAbsent(name, _ -> new HashMap<>());
+        for (int nodeIndex = 0; nodeIndex < metrics.size(); nodeIndex++) {
+            for (var entry : NodeMetricsReader.sumByLabel(List.of(metrics.get(nodeIndex)), name)
+                    .entrySet()) {
+                String labeledName = name + ":" + entry.getKey();
+                counters.addReading(labeledName, nodeIndex, entry.getValue());
+                totals.put(entry.getKey(), counters.getTotal(labeledName));
+            }
+        }
+        return Map.copyOf(totals);
+    }
+
+    private double sumIoBytes(List<ProcessHandle> processes, String field) {
+        return sumOverProcesses(processes, field, process -> sumValues(readProcessFile(process, "io"), field));
+    }
+
+    private double sumOverProcesses(
+            List<ProcessHandle> processes, String name, ToDoubleFunction<ProcessHandle> reader) {
+        processes.forEach(process -> counters.addReading(name, process.pid(), reader.applyAsDouble(process)));
+        return counters.getTotal(name);
     }
 
     private List<List<String>> readTables() {

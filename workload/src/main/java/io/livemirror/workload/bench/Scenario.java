@@ -34,6 +34,12 @@ public enum Scenario {
     SOURCE_DOWN,
     /** Kills the first node and starts it again at once. */
     RESTART,
+    /** Kills all nodes and starts them again at once. */
+    KILL_ALL,
+    /** Restarts every node, by the documented procedure. */
+    ROLLING_RESTART,
+    /** Adds a node, and drains it once it has received its share. */
+    ADD_NODE,
     /** Commits a bulk transaction once a minute. */
     LARGE_TRANSACTION,
     /** Copies {@code parcel} with CREATE TABLE AS again and again, beside subscriptions and named snapshots. */
@@ -81,7 +87,16 @@ public enum Scenario {
 
     /** Returns whether the scenario has a {@link ScenarioEvent}. */
     public boolean hasEvent() {
-        return this == OVERLOAD || this == CATCH_UP || this == SOURCE_DOWN || this == RESTART;
+        return this == OVERLOAD || this == CATCH_UP || this == SOURCE_DOWN || killsNodes();
+    }
+
+    public boolean killsNodes() {
+        return this == RESTART || this == KILL_ALL;
+    }
+
+    /** Returns whether the scenario has a {@link MaintenanceEvent}. */
+    public boolean hasMaintenance() {
+        return this == ROLLING_RESTART || this == ADD_NODE;
     }
 
     public ChangeMix createChangeMix(long rate, int bulkChangeCount, Duration warmUp) {

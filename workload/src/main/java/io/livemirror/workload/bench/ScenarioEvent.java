@@ -28,6 +28,7 @@ public final class ScenarioEvent {
     private static final double MAX_SAVE_DELAY_MILLIS = 1_000;
     private static final int RESTARTED_NODE_ID = 1;
     private static final int MAX_RESTART_SECONDS = 15;
+    private static final int MAX_CLUSTER_RESTART_SECONDS = 20;
 
     private final Scenario scenario;
     private final TimeWindow measurement;
@@ -51,7 +52,7 @@ public final class ScenarioEvent {
     private static long getEventMicros(Scenario scenario) {
         return switch (scenario) {
             case OVERLOAD -> ChangeMix.OVERLOAD_MICROS;
-            case RESTART -> 0;
+            case RESTART, KILL_ALL -> 0;
             default -> Timestamps.MICROS_PER_MINUTE;
         };
     }
@@ -75,12 +76,18 @@ public final class ScenarioEvent {
             nodes.killNode(RESTARTED_NODE_ID);
             restartMicros = Timestamps.getCurrentMicros();
             nodes.startNode(RESTARTED_NODE_ID);
+        } else if (scenario == Scenario.KILL_ALL) {
+            LocalCluster nodes = Objects.requireNonNull(cluster).getLocalCluster();
+            nodes.kill();
+            restartMicros = Timestamps.getCurrentMicros();
+            nodes.start(Objects.requireNonNull(nodes.findOptions()));
+            report.putFigure("restart_to_sql_seconds", (Timestamps.getCurrentMicros() - restartMicros) / 1e6);
         }
     }
 
     /** Returns whether {@code query} was running when the event killed a node. */
     boolean hasInterrupted(Observation query) {
-        return scenario == Scenario.RESTART
+        return scenario.killsNodes()
                 && query.scheduledMicros() < event.startMicros()
                 && query.receivedMicros() >= event.startMicros();
     }
@@ -99,11 +106,12 @@ public final class ScenarioEvent {
                 .reduce(Math::max)
                 .orElse(Double.NaN);
         report.putFigure("restart_to_fresh_dashboards_seconds", seconds);
+        int maxSeconds = scenario == Scenario.RESTART ? MAX_RESTART_SECONDS : MAX_CLUSTER_RESTART_SECONDS;
         report.requireCondition(
-                Double.isNaN(seconds) || seconds < MAX_RESTART_SECONDS,
+                Double.isNaN(seconds) || seconds < maxSeconds,
                 "restart_to_fresh_dashboards_seconds was %.1f, expected less than %d",
                 seconds,
-                MAX_RESTART_SECONDS);
+                maxSeconds);
     }
 
     private void evaluateOtherSources(List<SourceFeed> feeds) {
@@ -122,7 +130,7 @@ public final class ScenarioEvent {
 
     /** Returns the interval from the event's start until lag has recovered, or else until the measurement's end. */
     TimeWindow evaluateRecovery(List<Observation> observations) {
-        if (scenario == Scenario.RESTART) {
+        if (scenario.killsNodes()) {
             evaluateRestart(observations);
         }
         List<Observation> probes = measurement.selectObservations(observations, QueryRole.PROBE);

@@ -149,8 +149,15 @@ public final class BenchCommand extends MeasurementCommand {
         }
         ClusterEndpoints existingCluster = findExistingCluster();
         WorkloadOptions.checkOption(
-                existingCluster == null || (nodeCount == null && scenario != Scenario.RESTART),
-                "--nodes and --scenario restart need local nodes, not --servers");
+                existingCluster == null || (nodeCount == null && !scenario.killsNodes() && !scenario.hasMaintenance()),
+                "--nodes and the scenarios that start nodes need local nodes, not --servers");
+        WorkloadOptions.checkOption(
+                !scenario.hasMaintenance()
+                        || Objects.requireNonNullElse(nodeCount, isLarge() ? 1 : ManagedCluster.NODE_COUNT) >= 3,
+                "--scenario %s needs at least 3 --nodes".formatted(scenario));
+        WorkloadOptions.checkOption(
+                scenario != Scenario.ADD_NODE || scanWorkerCount == 0,
+                "--scenario add-node cannot be combined with --scan-workers");
         WorkloadOptions.checkOption(
                 existingCluster == null || (scanWorkerCount == 0 && scenario != Scenario.SCAN_SCALING),
                 "--scan-workers and --scenario scan-scaling need local nodes, not --servers");

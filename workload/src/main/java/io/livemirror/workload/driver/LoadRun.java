@@ -105,6 +105,11 @@ public final class LoadRun implements AutoCloseable {
         return meter;
     }
 
+    /** See {@link QuerySession#enableResending}. */
+    public void enableResending() {
+        queries.enableResending();
+    }
+
     /** Starts changes and queries at {@code agreedStartMicros}, or at once if that is 0. */
     public void startLoad(long agreedStartMicros) {
         startMicros = agreedStartMicros > 0 ? agreedStartMicros : Timestamps.getCurrentMicros() + SCHEDULE_LEAD_MICROS;

@@ -1,5 +1,6 @@
 package io.livemirror.workload.driver;
 
+import io.livemirror.server.config.NodeConfig;
 import io.livemirror.server.local.LocalCluster;
 import io.livemirror.server.local.LocalClusterOptions;
 import io.livemirror.server.local.NodeStatus;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -83,13 +85,35 @@ public final class ManagedCluster implements AutoCloseable {
         return directory;
     }
 
+    /** Starts one more node, which {@link #getEndpoints} does not list. */
+    public NodeStatus addNode() throws IOException {
+        LocalClusterOptions previous = Objects.requireNonNull(cluster.findOptions());
+        LocalClusterOptions options = new LocalClusterOptions(
+                        previous.nodeCount() + 1, previous.basePort(), previous.memory())
+                .withTls(previous.usesTls())
+                .withStopsWithCaller();
+        return cluster.start(affinity == null ? options : options.withCpuLists(affinity.assignCpuLists(options)))
+                .getLast();
+    }
+
+    /** Returns the HTTP addresses of all nodes, also of those that were added or have stopped. */
+    public List<String> listHttpAddresses() {
+        return listNodes().stream()
+                .map(node -> NodeConfig.LOOPBACK_HOST + ":" + node.httpPort())
+                .toList();
+    }
+
     /** Returns the processes of the nodes that are running. */
     public List<ProcessHandle> listProcesses() {
+        return listNodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.pid()))
+                .flatMap(pid -> ProcessHandle.of(pid).stream())
+                .toList();
+    }
+
+    private List<NodeStatus> listNodes() {
         try {
-            return cluster.getStatus().stream()
-                    .flatMap(node -> Stream.ofNullable(node.pid()))
-                    .flatMap(pid -> ProcessHandle.of(pid).stream())
-                    .toList();
+            return cluster.getStatus();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -84,6 +84,10 @@ public final class QueryDriver implements AutoCloseable {
         }
     }
 
+    void enableResending() {
+        clients.forEach(client -> client.session().enableResending());
+    }
+
     /** Starts the schedules. Each template has one answer sampled for the oracle per {@code sampleInterval}. */
     public void startQueries(long startMicros, Duration sampleInterval) {
         sampleIntervalMicros = Timestamps.toMicros(sampleInterval);

@@ -66,6 +66,7 @@ public final class QuerySession implements AutoCloseable {
     private int nodeIndex;
     private long failoverMicros;
     private int connectionId;
+    private int maxAttemptCount = 1;
     private volatile @Nullable Connection connection;
 
     public QuerySession(ClusterEndpoints endpoints, int nodeIndex, Settings settings) {
@@ -73,6 +74,11 @@ public final class QuerySession implements AutoCloseable {
         this.homeNodeIndex = nodeIndex;
         this.nodeIndex = nodeIndex;
         this.settings = settings;
+    }
+
+    /** Sends a query whose connection is refused or dropped again, to each node in turn, as a connection pool does. */
+    void enableResending() {
+        maxAttemptCount = endpoints.sqlAddresses().size() + 1;
     }
 
     /** Returns the connection, after opening one if necessary. */
@@ -99,6 +105,16 @@ public final class QuerySession implements AutoCloseable {
 
     /** Runs a query whose answer {@code fetcher} produces. */
     public Observation executeQuery(
+            QueryTemplate template, long parameter, long scheduledMicros, boolean isSampled, RowFetcher fetcher) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            Observation observation = sendQuery(template, parameter, scheduledMicros, isSampled, fetcher);
+            if (connection != null || attemptCount == maxAttemptCount) {
+                return observation;
+            }
+        }
+    }
+
+    private Observation sendQuery(
             QueryTemplate template, long parameter, long scheduledMicros, boolean isSampled, RowFetcher fetcher) {
         WorkloadQuery query = template.createQuery(parameter);
         int gatewayIndex = Math.floorMod(nodeIndex, endpoints.sqlAddresses().size());

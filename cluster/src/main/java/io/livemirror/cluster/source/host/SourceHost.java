@@ -208,6 +208,11 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         }));
     }
 
+    /** See {@link SourceNode#setWarmUpMeter}. */
+    public void setWarmUpMeter(Supplier<WarmUpWork> meter) {
+        loop.execute(() -> node.setWarmUpMeter(meter));
+    }
+
     public ClusterWatermarks getWatermarks() {
         return node.getWatermarks();
     }
@@ -229,6 +234,11 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     /** Returns whether every replica here has the placement's voters, counts in its quorum and has caught up. */
     public boolean isReady() {
         return !failure.isDone() && !closed.get() && checkCondition(node::isReady);
+    }
+
+    /** Returns whether every replica here runs at full speed. */
+    public boolean isWarm() {
+        return checkCondition(node::isWarm);
     }
 
     /** Returns whether a replica here is behind and can catch up. */
@@ -275,12 +285,12 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         }
     }
 
-    /** Transfers leaderships, closes the stores and stops the threads. The transport must still be open. */
     @Override
     public long getReplayCpuNanos() {
         return replayPool.getCpuNanos();
     }
 
+    /** Transfers leaderships, closes the stores and stops the threads. The transport must still be open. */
     @Override
     public void close() {
         if (closed.getAndSet(true)) {

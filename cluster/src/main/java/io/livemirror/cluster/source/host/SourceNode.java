@@ -56,6 +56,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ public final class SourceNode implements IngestService, ServingStores {
     /** Decoded batches would then wait long enough to be copied by the collector, so replay decodes them again instead. */
     private volatile boolean hasSeveralBacklogs;
 
+    private final WarmUpMonitor warmUp = new WarmUpMonitor();
     private final ObjectService objects;
     private final Set<SenderLink> senderLinks = new LinkedHashSet<>();
 
@@ -224,6 +226,10 @@ public final class SourceNode implements IngestService, ServingStores {
 
     /** Runs one cycle, and returns the nanoseconds until the next one is due without new input. */
     public long runCycle() {
+        if (warmUp.isSampleDue(clock.getMicros())) {
+            sampleWarmUp();
+        }
+
         long logDelayNanos = Math.min(replayEnvironment.pacer().runCycle(), log.runCycle());
         logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
         List<SnapshotLease> retainedLeases = pins.findRetainedLeases();
@@ -231,6 +237,34 @@ public final class SourceNode implements IngestService, ServingStores {
             objects.setRetainedLeases(retainedLeases);
         }
         return Math.min(logDelayNanos, Math.min(exchange.runCycle(), objects.runCycle()));
+    }
+
+    private void sampleWarmUp() {
+        warmUp.addSample(
+                clock.getMicros(),
+                replicas.values().stream().anyMatch(SourceReplica::isVoting)
+                        && replicas.values().stream()
+                                .noneMatch(replica -> replica.getState().isRebuilding()));
+    }
+
+    /** {@code meter} must not block. */
+    public void setWarmUpMeter(Supplier<WarmUpWork> meter) {
+        warmUp.setMeter(meter);
+    }
+
+    WarmUpMonitor getWarmUp() {
+        return warmUp;
+    }
+
+    /** Returns whether a client could see a pause: a source here has a sender, and some gateway has lately read the watermarks. */
+    public boolean hasLiveQueries() {
+        return exchange.hasDemand()
+                && replicas.values().stream()
+                        .anyMatch(replica -> replica.getIngest().hasSender());
+    }
+
+    public boolean isWarm() {
+        return replicas.values().stream().allMatch(SourceReplica::isWarm);
     }
 
     public boolean isReady() {

@@ -16,8 +16,6 @@ import io.livemirror.cluster.source.replay.ReplayThreads.Priority;
 import io.livemirror.cluster.source.replay.StarvationDetector;
 import io.livemirror.cluster.source.watermark.LagTrace;
 import io.livemirror.cluster.source.watermark.ReplicaReport;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import io.livemirror.log.raft.ApplicationState;
 import io.livemirror.log.raft.GroupRecovery;
 import io.livemirror.log.raft.RaftGroup;
@@ -34,10 +32,28 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's member of one source's group: it connects the log to ingest, replay and reports, on the log thread. */
+/**
+ * This node's member of one source's group: it connects the log to ingest, replay and reports, on the log thread. Its
+ * {@link ReplicaState} has these transitions, of which one cycle can take several:
+ *
+ * <pre>
+ * LOG_ONLY    -> WAITING      the placement assigns it to serve
+ * WAITING     -> LOG_ONLY     the placement no longer does
+ * WAITING     -> RESTORING    its log has caught up, and the delay after a failure has passed
+ * RESTORING   -> CATCHING_UP  its store has everything that was saved before the restore
+ * CATCHING_UP -> WARMING      its backlog is small
+ * WARMING     -> CATCHING_UP  its backlog is large
+ * WARMING     -> WARM         the {@link WarmUpMonitor} says so, or the source was created on this process
+ * WARM        -> LAGGING      its backlog is large
+ * LAGGING     -> WARM         its backlog is small
+ * </pre>
+ *
+ * From RESTORING on it has a session. That ends, in WAITING or LOG_ONLY, if it fails, if the log no longer has its next entry, or
+ * if the placement has moved it and its replacements serve.
+ */
 final class SourceReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceReplica.class);
-    private static final String CORRUPTION_PREFIX = "corrupt object: ";
+
     private static final long RESTORE_RETRY_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
     private static final long REPAIR_RETRY_MICROS = TimeUnit.SECONDS.toMicros(5);
@@ -76,11 +92,16 @@ final class SourceReplica {
 
     private @Nullable ReplaySession session;
     private @Nullable SourceStore publishedStore;
-    private @Nullable String replayError;
-    private boolean isReplayErrorCorruption;
-    private boolean isReplayErrorIo;
+    private ReplicaState state = ReplicaState.LOG_ONLY;
+    private long stateStartMicros;
+
+    /** The first replicas of a new source have nothing to load, and none is warmer than another. */
+    private boolean isFirstSession;
+
+    /** Is kept until a later session publishes its store. */
+    private @Nullable ReplayFailure failure;
+
     private long lastUnrestoredMicros;
-    private boolean isUpToDate;
     private long smallBacklogMicros;
     /** A replica that is too slow restores again and again, so this spans its sessions. */
     private long catchUpStartMicros = Long.MAX_VALUE;
@@ -91,6 +112,7 @@ final class SourceReplica {
     SourceReplica(SourceNode node, ReplicatedLog log, SourceDefinition definition, boolean isNew) {
         this.node = node;
         this.definition = definition;
+        isFirstSession = isNew && definition.placement().initialNodeIds().contains(node.getNodeId());
         group = log.openGroup(
                 definition.id(), createTarget(definition.placement()), isNew, SourceEntryCodec.DIGEST_FORMAT);
         committed = new CommittedLog(group);
@@ -142,7 +164,18 @@ final class SourceReplica {
 
     /** Returns whether this member is becoming ready without the help of the operator or of a node that is down. */
     boolean isCatchingUp() {
-        return !isReady() && group.getLeaderId() != 0 && replayError == null && !isDamaged();
+        return !isReady() && group.getLeaderId() != 0 && failure == null && !isDamaged();
+    }
+
+    ReplicaState getState() {
+        return state;
+    }
+
+    /** Returns whether this member does what the placement assigns to it at full speed. */
+    boolean isWarm() {
+        return isAssignedToServe()
+                ? state.hasWarmedUp()
+                : isFirstSession || !group.isMember() || node.getWarmUp().isCodeWarm();
     }
 
     ReplicaStatus getStatus() {
@@ -150,10 +183,11 @@ final class SourceReplica {
                 definition.id(),
                 isVoting(),
                 isServing(),
+                !isWarm() && node.getCatalog().features().hasLevel3(),
                 group.hasQuorum() ? group.getLog().getVoterIds() : List.of());
     }
 
-    private boolean isVoting() {
+    boolean isVoting() {
         // Before its first sync, a power loss would make this member a second empty disk.
         return group.isCaughtUp()
                 && group.getLog().hasDurableEntry()
@@ -161,7 +195,7 @@ final class SourceReplica {
     }
 
     private boolean isServing() {
-        return publishedStore != null && isUpToDate && !isDamaged();
+        return state.isUpToDate() && !isDamaged();
     }
 
     /** Stops serving, and then runs {@code continuation} on a thread that may block. */
@@ -174,7 +208,9 @@ final class SourceReplica {
         } else {
             session.close(continuation);
             session = null;
+            isFirstSession = false;
         }
+        updateState(0, false);
     }
 
     private void advanceReplica() {
@@ -206,16 +242,9 @@ final class SourceReplica {
                 savedState = session.getAppliedState();
             }
         }
-        boolean hasSmallBacklog = backlogBytes < (isUpToDate ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES);
-        if (backlogBytes < RECOVERING_BACKLOG_BYTES) {
-            smallBacklogMicros = node.getClock().getMicros();
-        }
-        isUpToDate = publishedStore != null
-                && (hasSmallBacklog
-                        || (control != null
-                                && node.getClock().getMicros() - smallBacklogMicros < LEADER_BACKLOG_TIMEOUT_MICROS));
+        updateState(backlogBytes, control != null);
         updateStarvation(backlogBytes);
-        updateReplayPriority(isUpToDate || control != null);
+        updateReplayPriority(state.isUpToDate() || control != null);
         long submittedIndex = session == null ? group.getCommitIndex() : session.getSubmittedIndex();
         checkpointFailures.followSession(session);
         group.setApplicationState(computeApplicationState(), submittedIndex);
@@ -225,6 +254,37 @@ final class SourceReplica {
         ingest.advanceStreams(savedIndex, publishedStore != null || control != null ? savedState : SourceState.INITIAL);
         committed.truncate(Math.min(submittedIndex, group.computeReplicatedIndex()));
         node.getExchange().putReport(createReport());
+    }
+
+    private void updateState(long backlogBytes, boolean isLeader) {
+        long nowMicros = node.getClock().getMicros();
+        if (backlogBytes < RECOVERING_BACKLOG_BYTES) {
+            smallBacklogMicros = nowMicros;
+        }
+        boolean hasSmallBacklog =
+                backlogBytes < (state.isUpToDate() ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES)
+                        || (isLeader && nowMicros - smallBacklogMicros < LEADER_BACKLOG_TIMEOUT_MICROS);
+        ReplicaState next = computeNextState(hasSmallBacklog, nowMicros);
+        if (next != state) {
+            LOGGER.debug("The replica of sourceId={} goes from {} to {}", definition.id(), state, next);
+            state = next;
+            stateStartMicros = nowMicros;
+        }
+    }
+
+    private ReplicaState computeNextState(boolean hasSmallBacklog, long nowMicros) {
+        if (session == null) {
+            return isAssignedToServe() ? ReplicaState.WAITING : ReplicaState.LOG_ONLY;
+        }
+        if (publishedStore == null) {
+            return ReplicaState.RESTORING;
+        }
+        if (state.hasWarmedUp()
+                || isFirstSession
+                || (state == ReplicaState.WARMING && node.getWarmUp().hasWarmedUp(stateStartMicros, nowMicros))) {
+            return hasSmallBacklog ? ReplicaState.WARM : ReplicaState.LAGGING;
+        }
+        return hasSmallBacklog ? ReplicaState.WARMING : ReplicaState.CATCHING_UP;
     }
 
     /** A source that is staged or below the horizon is in no default snapshot, so no other source yields to it. */
@@ -246,7 +306,7 @@ final class SourceReplica {
     /** {@code isAwaited} means that queries or a sender wait for the replay. */
     private void updateReplayPriority(boolean isAwaited) {
         long nowMicros = node.getClock().getMicros();
-        if (isUpToDate || (session == null && !isAssignedToServe())) {
+        if (state.isUpToDate() || state == ReplicaState.LOG_ONLY) {
             catchUpStartMicros = Long.MAX_VALUE;
         } else if (session != null) {
             catchUpStartMicros = Math.min(catchUpStartMicros, nowMicros);
@@ -259,7 +319,7 @@ final class SourceReplica {
     }
 
     private void updateAdmission() {
-        node.setRestoring(definition.id(), isAssignedToServe() && publishedStore == null && replayError == null);
+        node.setRestoring(definition.id(), isAssignedToServe() && publishedStore == null && failure == null);
         SourceStore store = session == null ? null : session.findStore();
         ingest.getAdmission()
                 .updateReplica(
@@ -275,16 +335,16 @@ final class SourceReplica {
     }
 
     private ApplicationState computeApplicationState() {
-        if (isUpToDate && isDamaged()) {
+        if (!state.isUpToDate()) {
+            return ApplicationState.ABSENT;
+        }
+        if (isDamaged()) {
             return ApplicationState.DAMAGED;
         }
-        if (isUpToDate) {
-            return checkpointFailures.findError() == null
-                    ? ApplicationState.SERVING
-                    : ApplicationState.CHECKPOINTS_FAIL;
+        if (checkpointFailures.findError() != null) {
+            return ApplicationState.CHECKPOINTS_FAIL;
         }
-        boolean isRecovering = session != null || (isAssignedToServe() && group.hasJoined());
-        return isRecovering && replayError == null ? ApplicationState.RECOVERING : ApplicationState.ABSENT;
+        return state == ReplicaState.WARM ? ApplicationState.SERVING : ApplicationState.WARMING;
     }
 
     private boolean isDamaged() {
@@ -292,7 +352,7 @@ final class SourceReplica {
     }
 
     private boolean cannotWriteCheckpoint() {
-        return replayError != null
+        return failure != null
                 || (session == null && group.isLeader() && group.computeRetention() > MAX_RETENTION_WITHOUT_SESSION)
                 || (session != null && session.findStore() == null)
                 || (session != null
@@ -346,7 +406,7 @@ final class SourceReplica {
         }
         if (session == null && !isAssignedToServe()) {
             // No later restore would clear it.
-            replayError = null;
+            failure = null;
         }
         // An outdated log can name a checkpoint whose deletion began before this process could be asked to release it.
         if (session == null
@@ -363,26 +423,23 @@ final class SourceReplica {
         }
     }
 
-    private void recordFailure(Exception failure) {
-        isReplayErrorCorruption = failure instanceof LivemirrorException error && error.isCorruption();
-        String message = isReplayErrorCorruption
-                ? CORRUPTION_PREFIX + failure.getMessage()
-                : "replay on node %d failed and will restore a checkpoint: %s".formatted(node.getNodeId(), failure);
-        if (!message.equals(replayError)) {
-            LOGGER.warn("Cannot replay sourceId={}", definition.id(), failure);
+    private void recordFailure(Exception cause) {
+        ReplayFailure previous = failure;
+        failure = ReplayFailure.fromException(cause, node.getNodeId());
+        if (!failure.equals(previous)) {
+            LOGGER.warn("Cannot replay sourceId={}", definition.id(), cause);
         }
-        if (!(failure instanceof IOException)) {
-            node.setReplayFailure(failure);
+        if (!(cause instanceof IOException)) {
+            node.setReplayFailure(cause);
         }
-        replayError = message;
-        isReplayErrorIo = failure instanceof IOException
-                || (failure instanceof LivemirrorException error && error.getSqlState() == SqlState.IO_ERROR);
     }
 
     private @Nullable String findReportedReplayError() {
-        return isReplayErrorIo && node.getClock().getMicros() - lastUnrestoredMicros > IO_ERROR_TIMEOUT_MICROS
+        return failure == null
+                        || (failure.isIoError()
+                                && node.getClock().getMicros() - lastUnrestoredMicros > IO_ERROR_TIMEOUT_MICROS)
                 ? null
-                : replayError;
+                : failure.message();
     }
 
     /** A replica that the placement has moved elsewhere serves until its replacements do. */
@@ -400,7 +457,7 @@ final class SourceReplica {
     private void publishStore(@Nullable SourceStore store) {
         if (!Objects.equals(store, publishedStore)) {
             publishedStore = store;
-            replayError = store == null ? replayError : null;
+            failure = store == null ? failure : null;
             node.publishStore(definition.id(), store);
         }
     }
@@ -410,13 +467,13 @@ final class SourceReplica {
         SourceProgress saved = publishedStore != null || group.isLeader()
                 ? committed.getState().progress()
                 : SourceProgress.INITIAL;
-        SourceState state = session != null && publishedStore != null ? session.getAppliedState() : null;
+        SourceState applied = session != null && publishedStore != null ? session.getAppliedState() : null;
         String error = ingest.getError();
         String corruption = session == null ? null : session.findCorruption();
         boolean isCorruptionError =
-                error == null && (corruption != null || (replayError != null && isReplayErrorCorruption));
+                error == null && (corruption != null || (failure != null && failure.isCorruption()));
         if (error == null && corruption != null) {
-            error = CORRUPTION_PREFIX + corruption;
+            error = ReplayFailure.CORRUPTION_PREFIX + corruption;
         } else if (error == null) {
             error = findReportedReplayError();
         }
@@ -434,9 +491,10 @@ final class SourceReplica {
                 definition.id(),
                 group.getLeaderId(),
                 GroupRecovery.computeEpoch(group.getTerm()),
-                state != null,
-                state != null && state.finished(),
-                state == null ? SourceProgress.INITIAL : state.progress(),
+                applied != null,
+                applied != null && !state.hasWarmedUp(),
+                applied != null && applied.finished(),
+                applied == null ? SourceProgress.INITIAL : applied.progress(),
                 saved.sequence(),
                 saved.watermarkMicros(),
                 committed.getState().catalogVersion(),
@@ -445,7 +503,7 @@ final class SourceReplica {
                 publishedStore == null ? 0 : publishedStore.getAnomalyCount(),
                 error == null ? stallError : error,
                 isCorruptionError,
-                state == null ? null : updateLagTrace(state.progress()));
+                applied == null ? null : updateLagTrace(applied.progress()));
     }
 
     private @Nullable LagTrace updateLagTrace(SourceProgress applied) {

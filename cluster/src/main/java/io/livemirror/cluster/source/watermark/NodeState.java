@@ -29,6 +29,7 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
     private static final int CORRUPTION_ERROR = 8;
     private static final int HAS_TRACE = 16;
     private static final int STARVED = 32;
+    private static final int WARMING = 64;
     private static final List<LagStage> STAGES = List.of(LagStage.values());
 
     byte[] encode() {
@@ -37,6 +38,7 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
         putNumbers(target, scanCount);
         for (ReplicaReport replica : replicas) {
             int flags = (replica.serving() ? SERVING : 0)
+                    | (replica.isWarming() ? WARMING : 0)
                     | (replica.finished() ? FINISHED : 0)
                     | (replica.hasSender() ? HAS_SENDER : 0)
                     | (replica.isStarved() ? STARVED : 0)
@@ -93,6 +95,7 @@ record NodeState(long wallMicros, boolean isLive, int scanCount, Collection<Repl
                     (int) getNumber(source),
                     (int) getNumber(source),
                     (flags & SERVING) != 0,
+                    (flags & WARMING) != 0,
                     (flags & FINISHED) != 0,
                     (flags & SERVING) != 0 ? state.decodeProgress(source) : SourceProgress.INITIAL,
                     getNumber(source),

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recoveryEpoch rises with each recovery by an operator, after which the source's progress may be lower
  * @param serving whether the member answers queries; only then does {@code progress} say what it has applied
+ * @param isWarming whether it serves, but not yet at full speed
  * @param catalogVersion the newest that the source's log has saved
  * @param isStarved whether the member would replay faster if other sources were delayed
  * @param trace null unless the member serves, and below feature level 3
@@ -18,6 +19,7 @@ public record ReplicaReport(
         int leaderNodeId,
         int recoveryEpoch,
         boolean serving,
+        boolean isWarming,
         boolean finished,
         SourceProgress progress,
         long savedSequence,
@@ -41,6 +43,7 @@ public record ReplicaReport(
                         leaderNodeId,
                         recoveryEpoch,
                         serving,
+                        isWarming,
                         finished,
                         progress,
                         previous.savedSequence,

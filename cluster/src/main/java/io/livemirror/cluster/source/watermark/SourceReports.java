@@ -151,7 +151,8 @@ final class SourceReports {
             List<SourceWatermark.Replica> replicas = new ArrayList<>(2);
             for (Member member : members) {
                 if (member.report.serving()) {
-                    replicas.add(new SourceWatermark.Replica(member.nodeId, member.report.getPinnableMicros()));
+                    replicas.add(new SourceWatermark.Replica(
+                            member.nodeId, member.report.getPinnableMicros(), member.report.isWarming()));
                 }
             }
             replicas.sort(Comparator.comparingLong(SourceWatermark.Replica::watermarkMicros)

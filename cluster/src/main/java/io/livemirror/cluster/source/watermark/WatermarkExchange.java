@@ -126,6 +126,11 @@ public final class WatermarkExchange {
         });
     }
 
+    /** Returns whether some node has read the watermarks in the last seconds. */
+    public boolean hasDemand() {
+        return clock.getMicros() <= demandEndMicros;
+    }
+
     public WatermarkTable getTable() {
         return table;
     }
