@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,8 @@ final class AdmissionQueue {
                 0,
                 () -> new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos)));
         long lastExtraGrantTick;
+        /** Excludes each role's queries beyond {@link #runningCountPerRole}, which must not keep other roles out. */
+        int regularCount;
 
         CostClass(long maxCostMillis, int runningCountPerRole, int maxStalledTickCount) {
             maxCostNanos = TimeUnit.MILLISECONDS.toNanos(maxCostMillis);
@@ -79,8 +82,8 @@ final class AdmissionQueue {
             RunningRole role = runningRoles.get(permit.share);
             int totalCount = Math.min(FULL_ROLE_COUNT * runningCountPerRole, maxRunningCount);
             return role == null
-                    ? running.size() < 2 * totalCount
-                    : running.size() < totalCount && role.runningCount < runningCountPerRole;
+                    ? regularCount < 2 * totalCount
+                    : regularCount < totalCount && role.runningCount < runningCountPerRole;
         }
 
         boolean grantFirst(Predicate<Permit> isEligible) {
@@ -98,13 +101,17 @@ final class AdmissionQueue {
             permit.costClass = this;
             running.add(permit);
             RunningRole role = runningRoles.computeIfAbsent(permit.share, _ -> new RunningRole());
-            role.runningCount++;
+            regularCount += ++role.runningCount <= runningCountPerRole ? 1 : 0;
             role.lastGrantTick = tickCount;
         }
 
         void removeRunning(Permit permit) {
             if (running.remove(permit)) {
-                runningRoles.computeIfPresent(permit.share, (_, role) -> --role.runningCount == 0 ? null : role);
+                RunningRole role = Objects.requireNonNull(runningRoles.get(permit.share));
+                regularCount -= role.runningCount <= runningCountPerRole ? 1 : 0;
+                if (--role.runningCount == 0) {
+                    runningRoles.remove(permit.share);
+                }
             }
         }
     }

@@ -35,8 +35,13 @@ class AdmissionQueueTest {
 
     @Test
     void admitsAnotherRoleBesideABacklog() {
-        IntStream.range(0, 40).forEach(_ -> requestPermit(SCAN_NANOS, 0));
-        assertThat(queue.requestPermit(new ResourceShare(1, 0, 100, 7), SCAN_NANOS, () -> 0, () -> false, () -> {})
+        AdmissionQueue largeQueue = new AdmissionQueue(128, 1);
+        IntStream.range(0, 40)
+                .forEach(_ ->
+                        largeQueue.requestPermit(ResourceShare.SYSTEM, SCAN_NANOS, () -> 0, () -> false, () -> {}));
+        IntStream.range(0, 600).forEach(_ -> largeQueue.onTick());
+        assertThat(largeQueue
+                        .requestPermit(new ResourceShare(1, 0, 100, 7), SCAN_NANOS, () -> 0, () -> false, () -> {})
                         .isGranted())
                 .isTrue();
     }

@@ -11,7 +11,7 @@ public interface MemoryHolder {
     long getLocalCostNanos();
 
     /** Returns whether it has output rows, after which its query may be unable to start again. */
-    boolean isStreaming();
+    boolean hasOutput();
 
     boolean isCancelled();
 

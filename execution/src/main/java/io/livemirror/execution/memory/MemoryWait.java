@@ -3,6 +3,7 @@ package io.livemirror.execution.memory;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ public final class MemoryWait {
 
     private static final long DEADLOCK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
-    /** A query that has been preempted this often keeps its memory unless it is in a deadlock, so that it finishes. */
+    /** The oldest query, once it has been preempted this often, keeps its memory unless it is in a deadlock, so that it finishes. */
     private static final int MAX_PREEMPTION_COUNT = 3;
 
     private static final Comparator<MemoryHolder> AGE_ORDER = Comparator.<MemoryHolder>comparingLong(
@@ -103,8 +104,9 @@ public final class MemoryWait {
                         holders.stream()
                                 .filter(holder -> !holder.isCancelled()
                                         && getRoleBytes(holder) > Math.max(requiredRoleBytes, largestRoleBytes / 2)
-                                        && holder.getOwner().preemptionCount() < MAX_PREEMPTION_COUNT
-                                        && (!holder.isStreaming() || elapsedNanos >= STREAM_PREEMPTION_DELAY_NANOS))
+                                        && (holder.getOwner().preemptionCount() < MAX_PREEMPTION_COUNT
+                                                || !holder.equals(Collections.min(holders, AGE_ORDER)))
+                                        && (!holder.hasOutput() || elapsedNanos >= STREAM_PREEMPTION_DELAY_NANOS))
                                 .toList(),
                         missingBytes)) {
             return;
@@ -113,7 +115,7 @@ public final class MemoryWait {
             preemptYoungest(
                     holders.stream()
                             .filter(holder -> !holder.isCancelled()
-                                    && !holder.isStreaming()
+                                    && !holder.hasOutput()
                                     && AGE_ORDER.compare(holder, waiter) > 0
                                     && holder.getLocalCostNanos() == sampledCostNanos.getOrDefault(holder, -1L))
                             .toList(),
@@ -130,10 +132,15 @@ public final class MemoryWait {
         if (heldBytes < missingBytes) {
             return false;
         }
-        candidates.stream()
-                .filter(holder -> getHeldBytes(holder) >= heldBytes / candidates.size() / 2)
-                .max(AGE_ORDER)
-                .ifPresent(holder -> holder.cancel(createPreemption()));
+        long minBytes = heldBytes / candidates.size() / 2;
+        long freedBytes = 0;
+        for (MemoryHolder holder :
+                candidates.stream().sorted(AGE_ORDER.reversed()).toList()) {
+            if (freedBytes < missingBytes && getHeldBytes(holder) >= minBytes) {
+                freedBytes += getHeldBytes(holder);
+                holder.cancel(createPreemption());
+            }
+        }
         return true;
     }
 

@@ -84,6 +84,8 @@ public final class QueryTask implements MemoryHolder {
     private volatile boolean isParallel;
     private volatile boolean hasSmallInput;
     private volatile boolean isStreaming;
+    private volatile boolean scansDisk;
+    private volatile boolean hasOutput;
     private volatile boolean runsOnCaller;
     private volatile boolean hasAbandonedCaller;
     private volatile @Nullable LivemirrorException cancellation;
@@ -115,8 +117,8 @@ public final class QueryTask implements MemoryHolder {
     }
 
     @Override
-    public boolean isStreaming() {
-        return isStreaming;
+    public boolean hasOutput() {
+        return hasOutput;
     }
 
     @Override
@@ -198,6 +200,11 @@ public final class QueryTask implements MemoryHolder {
     /** States that the task reads few rows. It then stays in the foreground longer, which it needs while its code is cold. */
     public void markSmallInput() {
         hasSmallInput = true;
+    }
+
+    /** Makes the task alternate with its role's other scans of the disk, whatever their age and CPU time. */
+    public void markDiskScan() {
+        scansDisk = true;
     }
 
     public boolean hasSmallInput() {
@@ -317,6 +324,9 @@ public final class QueryTask implements MemoryHolder {
      */
     public void waitForConsumer(long batchBytes, BooleanSupplier condition) {
         markStreaming();
+        if (!hasOutput) {
+            hasOutput = true;
+        }
         if (condition.getAsBoolean()) {
             return;
         }
@@ -516,6 +526,9 @@ public final class QueryTask implements MemoryHolder {
 
     /** Returns how long this task's requests may wait behind newer ones. It grows with the task's CPU time. */
     long getDelayNanos(long nowNanos) {
+        if (scansDisk && !hasFreshnessLimit && !isShort()) {
+            return TimeUnit.MILLISECONDS.toNanos(DEFAULT_DELAY_MILLIS[AGING_LEVEL]);
+        }
         long runMillis = TimeUnit.NANOSECONDS.toMillis(runNanos.get());
         int level = 0;
         while (level < LEVEL_END_MILLIS.length && runMillis >= LEVEL_END_MILLIS[level]) {
