@@ -71,6 +71,7 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
     public void retainTables(TableSet retained) {
         if (tables.containsTables(retained)) {
             tables = retained;
+            registry.pins.recordChange(this);
         }
     }
 

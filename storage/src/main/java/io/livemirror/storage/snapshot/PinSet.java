@@ -2,10 +2,10 @@ package io.livemirror.storage.snapshot;
 
 import io.livemirror.storage.memory.PairArray;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The pins of a source at one moment. Any later pin has the horizon and the version of that moment, or later ones. */
@@ -17,19 +17,40 @@ public final class PinSet {
     private final PairArray pins = new PairArray(8);
 
     private final List<Pin> members;
+    private final @Nullable PinSet base;
     /** Null if every pin has every table. */
-    private @Nullable Map<Integer, PinSet> subsetsByTableId;
+    private final @Nullable Map<Integer, PinSet> subsetsByTableId;
 
-    PinSet(Collection<Pin> registered) {
-        members = List.copyOf(registered);
+    /** Captures {@code members}, and adds the earlier capture {@code base}. */
+    PinSet(@Nullable PinSet base, List<Pin> members) {
+        this.base = base;
+        this.members = members;
+        PairArray added = new PairArray(8);
+        boolean hasSubsets = base != null && base.subsetsByTableId != null;
         for (Pin pin : members) {
-            if (subsetsByTableId == null && pin.getTables().ids() != null) {
-                subsetsByTableId = new HashMap<>();
-            }
-            pins.addPair(pin.getTimestamp(), pin.getVersionNumber());
+            hasSubsets |= pin.getTables().ids() != null;
+            added.addPair(pin.getTimestamp(), pin.getVersionNumber());
         }
+        subsetsByTableId = hasSubsets ? new ConcurrentHashMap<>() : null;
         // The list of each row group is then already in order.
-        pins.sortByKey();
+        added.sortByKey();
+        int addedIndex = 0;
+        for (int index = 0; base != null && index < base.pins.getSize(); index++) {
+            for (; addedIndex < added.getSize() && added.getKey(addedIndex) < base.pins.getKey(index); addedIndex++) {
+                pins.addPair(added.getKey(addedIndex), added.getValue(addedIndex));
+            }
+            pins.addPair(base.pins.getKey(index), base.pins.getValue(index));
+        }
+        for (; addedIndex < added.getSize(); addedIndex++) {
+            pins.addPair(added.getKey(addedIndex), added.getValue(addedIndex));
+        }
+    }
+
+    long findMinVersionNumber() {
+        return IntStream.range(0, pins.getSize())
+                .mapToLong(pins::getValue)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Returns the pins that can read a table. */
@@ -38,9 +59,11 @@ public final class PinSet {
                 ? this
                 : subsetsByTableId.computeIfAbsent(
                         tableId,
-                        _ -> new PinSet(members.stream()
-                                .filter(pin -> pin.getTables().containsTable(tableId))
-                                .toList()));
+                        _ -> new PinSet(
+                                base == null ? null : base.selectTable(tableId),
+                                members.stream()
+                                        .filter(pin -> pin.getTables().containsTable(tableId))
+                                        .toList()));
     }
 
     boolean hasPinInVersions(int tableId, long firstVersionNumber, long endVersionNumber) {
@@ -66,7 +89,7 @@ public final class PinSet {
                 selected[count++] = pins.getKey(index);
             }
         }
-        Arrays.sort(selected, 0, count);
+
         int distinctCount = 0;
         for (int index = 0; index < count; index++) {
             if (index == 0 || selected[index] != selected[distinctCount - 1]) {

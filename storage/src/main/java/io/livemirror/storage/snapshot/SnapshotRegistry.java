@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotRegistry {
     private static final int NO_TABLE_ID = -1;
 
-    private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
+    final RegisteredPins pins = new RegisteredPins();
     private final RetiredParts retiredParts = new RetiredParts();
     private final Map<Integer, TableCorruption> corruptionsByTableId = new ConcurrentHashMap<>();
     private final Map<Integer, String> pastCorruptionsByTableId = new ConcurrentHashMap<>();
@@ -148,8 +148,7 @@ public final class SnapshotRegistry {
         if (dropVersionsByTableId.isEmpty()) {
             return;
         }
-        long minPinnedNumber =
-                pins.stream().mapToLong(Pin::getVersionNumber).min().orElse(Long.MAX_VALUE);
+        long minPinnedNumber = capturePins().findMinVersionNumber();
         dropVersionsByTableId.forEach((tableId, versionNumber) -> {
             if (versionNumber <= minPinnedNumber) {
                 pastCorruptionsByTableId.remove(tableId);
@@ -205,7 +204,7 @@ public final class SnapshotRegistry {
             return null;
         }
         Pin pin = new Pin(this, timestamp);
-        pins.add(pin);
+        pins.addPin(pin);
         pin.setVersion(version);
         // Read after the version, whose files were all written at or below this horizon.
         if (timestamp < horizon || isClosed) {
@@ -241,7 +240,7 @@ public final class SnapshotRegistry {
         if (retiredGroups.isEmpty()) {
             return 0;
         }
-        PinSet queryPins = new PinSet(pins.stream().filter(pin -> !pin.isForJob).toList());
+        PinSet queryPins = pins.capturePins(false);
         return retiredGroups.stream()
                 .filter(retired -> queryPins.hasPinInVersions(
                         retired.tableId(), retired.group().getFirstVersionNumber(), retired.endVersionNumber()))
@@ -250,11 +249,11 @@ public final class SnapshotRegistry {
     }
 
     public PinSet capturePins() {
-        return new PinSet(pins);
+        return pins.capturePins(true);
     }
 
     void removePin(Pin pin) {
-        pins.remove(pin);
+        pins.removePin(pin);
         if (isClosed) {
             releaseUnpinnedParts();
         }
