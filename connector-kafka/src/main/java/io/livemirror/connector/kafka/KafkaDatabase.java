@@ -70,7 +70,7 @@ final class KafkaDatabase implements SourceDatabase {
         private final SessionScope scope;
         private KafkaCheckpoint checkpoint;
         private @Nullable FollowedTables tables;
-        private @Nullable TransactionMerger merger;
+        private volatile @Nullable TransactionMerger merger;
         private @Nullable PendingTableRecorder pendingTables;
         private volatile @Nullable TopicTables topicTables;
 
@@ -106,7 +106,9 @@ final class KafkaDatabase implements SourceDatabase {
             return current == null ? null : current.findProblem();
         }
 
-        @Override
+        @Override public @Nullable String findLoadProgress() { TransactionMerger current = merger; return current == null ? null : current.findLoadProgress(); }
+
+@Override
         public void applyChanges() throws IOException, InterruptedException {
             FollowedTables followed = Objects.requireNonNull(tables);
             followed.lock.lock();

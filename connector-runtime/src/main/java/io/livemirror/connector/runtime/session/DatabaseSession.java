@@ -38,7 +38,10 @@ public interface DatabaseSession {
         return null;
     }
 
-    /** Returns what an operator must fix before {@link #openStream} can return, or null. Any thread may call it. */
+    /** Returns the progress of a load that the stream itself carries, or null. Any thread may call it. */
+default @Nullable String findLoadProgress() { return null; }
+
+/** Returns what an operator must fix before {@link #openStream} can return, or null. Any thread may call it. */
     default @Nullable String findProblem() {
         return null;
     }

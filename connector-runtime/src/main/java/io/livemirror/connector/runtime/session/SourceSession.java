@@ -90,7 +90,7 @@ final class SourceSession {
         } else if (currentLoad != null) {
             progress = "%s; %d tables remain".formatted(currentLoad.describeProgress(), current.getUnloadedCount());
         } else {
-            progress = reloads.describeProgress();
+            progress = current.hasTableLoads ? reloads.describeProgress() : database.findLoadProgress();
         }
         return new ConnectorStatus(
                 context.sourceId(),
