@@ -107,3 +107,5 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One runtime for all connectors](decisions/connector-runtime.md)
 - [The MySQL connector](decisions/mysql-connector.md)
 - [The Kafka connector](decisions/kafka-connector.md)
+- [Reloading a table concurrently](decisions/concurrent-reload.md)
+- [Idle PostgreSQL servers, lost heartbeats and small tables](decisions/postgres-heartbeats.md)

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
+import io.livemirror.distribution.fixture.TestKafka;
+import io.livemirror.distribution.fixture.TestMysql;
 import io.livemirror.distribution.fixture.TestPostgres;
 import io.livemirror.distribution.fixture.TestTools;
 import io.livemirror.server.local.FreePorts;
@@ -56,10 +58,29 @@ class ReadmeTest {
     @Test
     void tutorialAndPostgresWalkthroughRun() throws Exception {
         try (TestPostgres postgres = new TestPostgres();
+                TestMysql mysql = new TestMysql();
+                TestKafka kafka = new TestKafka();
                 Connection connection = postgres.connect()) {
+            String parcels =
+                    "CREATE TABLE parcel (parcel_id bigint PRIMARY KEY, depot_id int, status text); INSERT INTO parcel VALUES (1, 1, 'stuck');";
+            mysql.execute("CREATE DATABASE north; USE north; " + parcels);
+            Sql.execute(
+                    connection,
+                    parcels
+                            + "CREATE TABLE heartbeat (id int PRIMARY KEY, beat_count bigint); INSERT INTO heartbeat VALUES (1, 0)");
+            kafka.configureConnector("south", """
+  connector.class=io.debezium.connector.postgresql.PostgresConnector
+  plugin.name=pgoutput
+  database.port=%d
+  database.user=postgres
+  database.dbname=postgres
+  """.formatted(postgres.getPort()));
+            kafka.restartWorker();
             String address = "@localhost:" + postgres.getPort();
-            runWalkthrough(
-                    Files.readString(Commands.HOME.resolve("docs/tutorial.md")).replace("@localhost", address));
+            runWalkthrough(Files.readString(Commands.HOME.resolve("docs/tutorial.md"))
+                    .replace("postgres@localhost", "postgres" + address)
+                    .replace("localhost:3306/north", "127.0.0.1:" + mysql.getPort() + "/north")
+                    .replace("kafka://localhost:9092/south", kafka.formatUrl("south")));
             Sql.execute(connection, "CREATE TABLE orders (id int PRIMARY KEY)");
             directory = directory.resolve("shop");
             runWalkthrough(readSection("Mirror PostgreSQL").replace("@localhost/shop", address + "/postgres"));

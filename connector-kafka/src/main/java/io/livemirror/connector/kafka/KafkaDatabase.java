@@ -106,9 +106,13 @@ final class KafkaDatabase implements SourceDatabase {
             return current == null ? null : current.findProblem();
         }
 
-        @Override public @Nullable String findLoadProgress() { TransactionMerger current = merger; return current == null ? null : current.findLoadProgress(); }
+        @Override
+        public @Nullable String findLoadProgress() {
+            TransactionMerger current = merger;
+            return current == null ? null : current.findLoadProgress();
+        }
 
-@Override
+        @Override
         public void applyChanges() throws IOException, InterruptedException {
             FollowedTables followed = Objects.requireNonNull(tables);
             followed.lock.lock();

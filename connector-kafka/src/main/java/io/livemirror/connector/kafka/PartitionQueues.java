@@ -109,12 +109,14 @@ final class PartitionQueues {
     }
 
     /** Returns the number of unconsumed offsets in the tables' partitions. */
-long countRemainingChanges() {
- return consumer.endOffsets(queues.keySet()).entrySet().stream().filter(end -> !end.getKey().equals(cluster.getTransactionPartition()))
-  .mapToLong(end -> end.getValue() - Objects.requireNonNull(queues.get(end.getKey())).nextOffset).sum();
-}
+    long countRemainingChanges() {
+        return consumer.endOffsets(queues.keySet()).entrySet().stream()
+                .filter(end -> !end.getKey().equals(cluster.getTransactionPartition()))
+                .mapToLong(end -> end.getValue() - Objects.requireNonNull(queues.get(end.getKey())).nextOffset)
+                .sum();
+    }
 
-/** Returns a test of whether each partition has been fetched up to its present end, or has a queued record that {@code isLater} accepts. */
+    /** Returns a test of whether each partition has been fetched up to its present end, or has a queued record that {@code isLater} accepts. */
     BooleanSupplier createEndTest(Predicate<TopicRecord> isLater) {
         discoverPartitions();
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(queues.keySet());

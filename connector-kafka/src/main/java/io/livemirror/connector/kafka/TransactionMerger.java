@@ -1,9 +1,9 @@
 package io.livemirror.connector.kafka;
 
-import io.livemirror.connector.runtime.session.ProgressMeter;
 import io.livemirror.connector.runtime.schema.MappingStore;
 import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;
+import io.livemirror.connector.runtime.session.ProgressMeter;
 import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -68,7 +68,8 @@ final class TransactionMerger {
     private long consumedCount;
     private long fetchedConsumedCount;
     private boolean isCheckpointDue;
-    private boolean hasOpenChanges; private volatile @Nullable ProgressMeter loadMeter;
+    private boolean hasOpenChanges;
+    private volatile @Nullable ProgressMeter loadMeter;
 
     TransactionMerger(
             KafkaCluster cluster,
@@ -96,9 +97,15 @@ final class TransactionMerger {
     }
 
     /** Any thread may call it. */
-@Nullable String findLoadProgress() { ProgressMeter meter = loadMeter; return meter == null ? null : "reading the records that the topics had at the start of the load" + meter.describeProgress(); }
+    @Nullable
+    String findLoadProgress() {
+        ProgressMeter meter = loadMeter;
+        return meter == null
+                ? null
+                : "reading the records that the topics had at the start of the load" + meter.describeProgress();
+    }
 
-/** Runs until the session ends or needs a snapshot. */
+    /** Runs until the session ends or needs a snapshot. */
     void applyTransactions() throws IOException {
         long savedOffset = start.offsets().isEmpty() ? 0 : offset - 1;
         int savedFingerprint =
@@ -108,7 +115,8 @@ final class TransactionMerger {
             tables.setCheckpoint(start);
             topicTables.beginSnapshot();
             tables.commit(offset);
-            queues.seekToTime(start.runStartMillis()); loadMeter = new ProgressMeter(queues.countRemainingChanges());
+            queues.seekToTime(start.runStartMillis());
+            loadMeter = new ProgressMeter(queues.countRemainingChanges());
             // After RELOAD, the watermark is later than the transactions that are applied again.
             consistentMicros = tables.getHeartbeatMicros() + 1;
         } else {
@@ -185,7 +193,8 @@ final class TransactionMerger {
             readSnapshotRows();
             if (!topicTables.endSnapshot()) {
                 throw new SnapshotException(start.runStartMillis());
-            } loadMeter = null;
+            }
+            loadMeter = null;
             isCheckpointDue = true;
             commitTransaction();
         }
@@ -306,7 +315,11 @@ final class TransactionMerger {
         scope.requireActive();
         long nowNanos = System.nanoTime();
         if (consumedCount != fetchedConsumedCount) {
-            ProgressMeter meter = loadMeter; if (meter != null) { meter.addCompleted(consumedCount - fetchedConsumedCount); } fetchedConsumedCount = consumedCount;
+            ProgressMeter meter = loadMeter;
+            if (meter != null) {
+                meter.addCompleted(consumedCount - fetchedConsumedCount);
+            }
+            fetchedConsumedCount = consumedCount;
             progressNanos = nowNanos;
         } else if (nowNanos - progressNanos
                 > (topicTables.isLoading() ? LOAD_STALL_TIMEOUT_NANOS : STALL_TIMEOUT_NANOS)) {

@@ -1,8 +1,5 @@
 package io.livemirror.distribution.postgres;
 
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -10,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.livemirror.distribution.fixture.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,18 +62,25 @@ class InterruptedLoadTest extends MirrorTestBase {
     }
 
     @Test
-void manySmallTablesLoadThroughAnInterruption() throws Exception {
- List<String> names = IntStream.range(10, 50).mapToObj(index -> "small_" + index).toList();
- shard.execute(names.stream().map(name -> "CREATE TABLE %1$s (id int PRIMARY KEY, n int); INSERT INTO %1$s VALUES (1, 0)".formatted(name)).collect(Collectors.joining(";")));
- String update = names.stream().map(name -> "UPDATE " + name + " SET n = n + 1").collect(Collectors.joining(";"));
- cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 20)");
- waitUntil(() -> assertThat(cluster.queryRows("SELECT 1 FROM system.tables WHERE table_name = 'small_12' AND live_row_count > 0")).isNotEmpty());
- shard.execute(update, "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots", update);
- assertEqualAfterLoad(shard, "TABLE " + String.join(" UNION ALL TABLE ", names));
- assertThat(queryStatus(shard, "anomaly_count")).isEqualTo("0");
-}
+    void manySmallTablesLoadThroughAnInterruption() throws Exception {
+        List<String> names =
+                IntStream.range(10, 50).mapToObj(index -> "small_" + index).toList();
+        shard.execute(names.stream()
+                .map(name ->
+                        "CREATE TABLE %1$s (id int PRIMARY KEY, n int); INSERT INTO %1$s VALUES (1, 0)".formatted(name))
+                .collect(Collectors.joining(";")));
+        String update =
+                names.stream().map(name -> "UPDATE " + name + " SET n = n + 1").collect(Collectors.joining(";"));
+        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 20)");
+        waitUntil(() -> assertThat(cluster.queryRows(
+                        "SELECT 1 FROM system.tables WHERE table_name = 'small_12' AND live_row_count > 0"))
+                .isNotEmpty());
+        shard.execute(update, "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots", update);
+        assertEqualAfterLoad(shard, "TABLE " + String.join(" UNION ALL TABLE ", names));
+        assertThat(queryStatus(shard, "anomaly_count")).isEqualTo("0");
+    }
 
-@Test
+    @Test
     void loadEndsWhileRowsWithLargeValuesMoveIntoItsSavedChunks() throws Exception {
         shard.execute("""
                 CREATE TABLE item (id int PRIMARY KEY, body text); ALTER TABLE item ALTER body SET STORAGE EXTERNAL;

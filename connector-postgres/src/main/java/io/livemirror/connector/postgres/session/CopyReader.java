@@ -105,8 +105,10 @@ final class CopyReader implements TableReader {
 
     @Override
     public void waitForTransactions() throws SQLException, InterruptedException {
-        // Taking a transaction id would make the next heartbeat compute the catalog's checksum. An age counts from the next id.
-String nextXid = connection.queryText("SELECT xmax::text::int8 + age(xid(xmax)) FROM pg_snapshot_xmax(pg_current_snapshot()) xmax");
+        // Taking a transaction id would make the next heartbeat compute the catalog's checksum. An age counts from the
+        // next id.
+        String nextXid = connection.queryText(
+                "SELECT xmax::text::int8 + age(xid(xmax)) FROM pg_snapshot_xmax(pg_current_snapshot()) xmax");
         while (!connection
                 .queryText("SELECT (pg_snapshot_xmin(pg_current_snapshot()) >= ?::xid8)::text", nextXid)
                 .equals("true")) {

@@ -39,9 +39,11 @@ public interface DatabaseSession {
     }
 
     /** Returns the progress of a load that the stream itself carries, or null. Any thread may call it. */
-default @Nullable String findLoadProgress() { return null; }
+    default @Nullable String findLoadProgress() {
+        return null;
+    }
 
-/** Returns what an operator must fix before {@link #openStream} can return, or null. Any thread may call it. */
+    /** Returns what an operator must fix before {@link #openStream} can return, or null. Any thread may call it. */
     default @Nullable String findProblem() {
         return null;
     }

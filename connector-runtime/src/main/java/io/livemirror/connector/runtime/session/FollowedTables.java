@@ -1,7 +1,5 @@
 package io.livemirror.connector.runtime.session;
 
-import java.util.LinkedHashSet;
-import java.util.concurrent.TimeUnit;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.TableBinding;
@@ -30,11 +28,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +57,11 @@ public final class FollowedTables {
     private static final int MAX_STATE_COUNT_PER_CHUNK = 128;
 
     /** With more tables than this waiting for a load, several loads end with one write of the state, which has all tables. */
-private static final int MIN_GROUPED_LOAD_COUNT = 16;
+    private static final int MIN_GROUPED_LOAD_COUNT = 16;
 
-private static final long MAX_GROUP_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_GROUP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-/** Work that needs the lock. */
+    /** Work that needs the lock. */
     @FunctionalInterface
     public interface LockedAction {
         void run() throws IOException, SQLException;
@@ -108,10 +108,10 @@ private static final long MAX_GROUP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private int interruptionCount;
 
     /** The loaded tables that the log and the saved state still have as loading. */
-private final Set<FollowedTable> groupedLoads = new LinkedHashSet<>();
+    private final Set<FollowedTable> groupedLoads = new LinkedHashSet<>();
 
-private long groupStartNanos;
-private boolean hasUnwrittenState;
+    private long groupStartNanos;
+    private boolean hasUnwrittenState;
     private long revision;
     private long heartbeatRevision;
     private volatile long heartbeatMicros;
@@ -404,7 +404,8 @@ private boolean hasUnwrittenState;
         }
         table.cancelLoad();
         setPrefix(table, null);
-        table.invalidationCount++; groupedLoads.remove(table);
+        table.invalidationCount++;
+        groupedLoads.remove(table);
         LOGGER.info(
                 "Table {} of source {} must be loaded: {}",
                 table.mapping.source().formatName(),
@@ -474,23 +475,34 @@ private boolean hasUnwrittenState;
             guard.raiseValidFrom(List.of(schema.id()), getMicrosAfter(table.loadLookupMicros));
             table.loadLookupMicros = 0;
         }
-        boolean isGrouped = hasTableLoads && !hasUnwrittenState && table.prefix == null && unloadedCount > MIN_GROUPED_LOAD_COUNT;
-groupStartNanos = groupedLoads.isEmpty() ? System.nanoTime() : groupStartNanos;
-groupedLoads.add(table);
-table.load = null;
+        boolean isGrouped =
+                hasTableLoads && !hasUnwrittenState && table.prefix == null && unloadedCount > MIN_GROUPED_LOAD_COUNT;
+        groupStartNanos = groupedLoads.isEmpty() ? System.nanoTime() : groupStartNanos;
+        groupedLoads.add(table);
+        table.load = null;
         table.isInterrupted = false;
         table.requiresWholeLoad = false;
         interruptionCount = 0;
         setPrefix(table, null);
         table.clearFailure();
-        setMapping(table, table.mapping.withLoaded(true)); updateStatus();
-if (isGrouped) { hasUnwrittenState = false; } else { endGroupedLoads(); }
-}
+        setMapping(table, table.mapping.withLoaded(true));
+        updateStatus();
+        if (isGrouped) {
+            hasUnwrittenState = false;
+        } else {
+            endGroupedLoads();
+        }
+    }
 
-private void endGroupedLoads() {
- for (FollowedTable table : groupedLoads) { recordChange(table); if (table.schema != null) { log.getTransaction().endLoad(table.schema); } }
- groupedLoads.clear();
-}
+    private void endGroupedLoads() {
+        for (FollowedTable table : groupedLoads) {
+            recordChange(table);
+            if (table.schema != null) {
+                log.getTransaction().endLoad(table.schema);
+            }
+        }
+        groupedLoads.clear();
+    }
 
     /** Runs {@code action} as one transaction between the source's own. If it fails, the session ends. */
     public void runLocked(SessionScope scope, LockedAction action) throws IOException, SQLException {
@@ -515,8 +527,11 @@ private void endGroupedLoads() {
 
     /** Commits any open transaction, and records that the stream continues after {@code offset}. */
     public void commit(long offset) throws IOException {
-        if (!groupedLoads.isEmpty() && (hasUnwrittenState || System.nanoTime() - groupStartNanos > MAX_GROUP_NANOS)) { endGroupedLoads(); hasUnwrittenState = true; }
-long stateId = log.getPosition().stateId();
+        if (!groupedLoads.isEmpty() && (hasUnwrittenState || System.nanoTime() - groupStartNanos > MAX_GROUP_NANOS)) {
+            endGroupedLoads();
+            hasUnwrittenState = true;
+        }
+        long stateId = log.getPosition().stateId();
         if (hasUnwrittenState) {
             stateId = context.store()
                     .writeState(
@@ -682,7 +697,8 @@ long stateId = log.getPosition().stateId();
                                 Objects.requireNonNullElse(result.reloadCause(), "its definition changed")));
             }
         });
-        unmapped.forEach((tableId, table) -> { groupedLoads.remove(table);
+        unmapped.forEach((tableId, table) -> {
+            groupedLoads.remove(table);
             table.cancelLoad();
             TableSchema schema = findSchema(catalog, tableId);
             if (schema != null) {
