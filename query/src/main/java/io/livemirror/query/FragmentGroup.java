@@ -3,10 +3,7 @@ package io.livemirror.query;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The remote fragments of one {@link GatherExecution} that have progress for its thread. A group of small fragments
@@ -21,22 +18,22 @@ final class FragmentGroup {
     private static final long MIN_LONG_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final QueryTask task;
-    private final ScheduledExecutorService timer;
+
     private final long startNanos = System.nanoTime();
     private int endedCount;
     /** How many parts must end before the others are timed, or 0 if they are not or no longer. */
     private int hedgeQuorum;
 
-    private @Nullable Future<?> hedgeTimer;
-    private boolean isHedgeDue;
+    /** The time after the start at which the running fragments are late. The waiting thread observes it, which saves a timer's wake-up. */
+    private volatile long hedgeDelayNanos = Long.MAX_VALUE;
+
     private boolean isLong;
     private final boolean defersCompletions;
     private List<RemoteFragment> progressedFragments = new ArrayList<>();
     private int runningCount;
     private volatile boolean isReady;
 
-    FragmentGroup(QueryTask task, boolean defersCompletions, ScheduledExecutorService timer) {
-        this.timer = timer;
+    FragmentGroup(QueryTask task, boolean defersCompletions) {
         this.task = task;
         this.defersCompletions = defersCompletions;
     }
@@ -82,16 +79,18 @@ final class FragmentGroup {
     synchronized void recordEnd() {
         endedCount++;
         checkHedgeQuorum();
-        if (runningCount == 0 && hedgeTimer != null) {
-            hedgeTimer.cancel(false);
+        if (runningCount == 0) {
+            hedgeDelayNanos = Long.MAX_VALUE;
         }
     }
 
     /** Returns true, once, when the running fragments are late. */
     synchronized boolean takeHedgeSignal() {
-        boolean wasDue = isHedgeDue;
-        isHedgeDue = false;
-        return wasDue;
+        boolean isDue = getNanosUntilHedge() <= 0;
+        if (isDue) {
+            hedgeDelayNanos = Long.MAX_VALUE;
+        }
+        return isDue;
     }
 
     private void checkHedgeQuorum() {
@@ -103,19 +102,16 @@ final class FragmentGroup {
     private void scheduleHedge(long typicalNanos) {
         hedgeQuorum = 0;
         if (runningCount > 0 && (isLong || typicalNanos <= MAX_SHORT_NANOS)) {
-            long dueNanos = startNanos
-                    + Math.max(MIN_HEDGE_DELAY_NANOS, 2 * typicalNanos)
-                    + (isLong ? MIN_LONG_HEDGE_DELAY_NANOS : 0);
-            hedgeTimer = timer.schedule(this::signalHedge, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            hedgeDelayNanos =
+                    Math.max(MIN_HEDGE_DELAY_NANOS, 2 * typicalNanos) + (isLong ? MIN_LONG_HEDGE_DELAY_NANOS : 0);
+            // A thread that already waits has no timeout yet.
+            task.signalWaiters();
         }
     }
 
-    private void signalHedge() {
-        synchronized (this) {
-            isHedgeDue = true;
-            isReady = true;
-        }
-        task.signalWaiters();
+    private long getNanosUntilHedge() {
+        long delayNanos = hedgeDelayNanos;
+        return delayNanos == Long.MAX_VALUE ? delayNanos : delayNanos - (System.nanoTime() - startNanos);
     }
 
     /** Stops deferring the results that have arrived, so that a slow node does not delay a satisfied LIMIT. */
@@ -138,7 +134,7 @@ final class FragmentGroup {
 
     /** Blocks the task's thread until there is progress. A fragment can be in the result several times. */
     List<RemoteFragment> waitForProgress() {
-        task.waitUntil(() -> isReady);
+        task.waitUntil(() -> isReady || getNanosUntilHedge() <= 0, this::getNanosUntilHedge);
         synchronized (this) {
             List<RemoteFragment> fragments = progressedFragments;
             progressedFragments = new ArrayList<>();

@@ -91,7 +91,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new FragmentCodec(() -> catalogs.getCatalog().features().hasLevel3()),
                 new NodeCover(transport.getLocalNodeId()),
                 new CacheRefresher(stores, timer));
-        RemoteFragments remoteFragments = new RemoteFragments(node, timer);
+        RemoteFragments remoteFragments = new RemoteFragments(node);
         services = new GatewayQuery.Services(
                 node,
                 remoteFragments,

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -21,7 +20,7 @@ final class RemoteFragments {
     private static final int WARM_UP_TIMEOUT_TICKS = 10 * QueryService.TICKS_PER_SECOND;
 
     private final QueryNode node;
-    private final ScheduledExecutorService timer;
+
     private final HedgeBudget hedgeBudget = new HedgeBudget();
     private final Set<Integer> silentNodeIds = ConcurrentHashMap.newKeySet();
     private final List<RemoteFragment> warmUpFragments = new ArrayList<>();
@@ -32,13 +31,12 @@ final class RemoteFragments {
     private final Map<Integer, AtomicLong> lastMessageTicks = new ConcurrentHashMap<>();
     private final AtomicLong tickCount = new AtomicLong();
 
-    RemoteFragments(QueryNode node, ScheduledExecutorService timer) {
+    RemoteFragments(QueryNode node) {
         this.node = node;
-        this.timer = timer;
     }
 
     FragmentGroup createGroup(QueryTask task, boolean defersCompletions) {
-        return new FragmentGroup(task, defersCompletions, timer);
+        return new FragmentGroup(task, defersCompletions);
     }
 
     HedgeBudget getHedgeBudget() {

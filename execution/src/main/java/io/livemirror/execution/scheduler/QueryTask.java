@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -312,7 +313,12 @@ public final class QueryTask implements MemoryHolder {
 
     /** Blocks without a slot until {@code condition} holds. Whoever makes it true then calls {@link #signalWaiters}. */
     public void waitUntil(BooleanSupplier condition) {
-        waitIgnoringCancellation(() -> findStopCause() != null || condition.getAsBoolean());
+        waitUntil(condition, () -> Long.MAX_VALUE);
+    }
+
+    /** Like the above, for a {@code condition} that also becomes true without a signal, after {@code remainingNanos}. */
+    public void waitUntil(BooleanSupplier condition, LongSupplier remainingNanos) {
+        waitIgnoringCancellation(() -> findStopCause() != null || condition.getAsBoolean(), remainingNanos);
         QueryThread.getCurrent().cancellableRunNanos = 0;
         throwIfCancelled();
     }
@@ -412,8 +418,13 @@ public final class QueryTask implements MemoryHolder {
 
     /** Makes the threads in {@link #waitUntil} check their conditions again. */
     public void signalWaiters() {
+        Thread[] threads;
         synchronized (waitingThreads) {
-            waitingThreads.forEach(LockSupport::unpark);
+            threads = waitingThreads.toArray(Thread[]::new);
+        }
+        // A woken thread first takes that monitor.
+        for (Thread thread : threads) {
+            LockSupport.unpark(thread);
         }
     }
 
@@ -488,6 +499,10 @@ public final class QueryTask implements MemoryHolder {
     }
 
     void waitIgnoringCancellation(BooleanSupplier condition) {
+        waitIgnoringCancellation(condition, () -> Long.MAX_VALUE);
+    }
+
+    private void waitIgnoringCancellation(BooleanSupplier condition, LongSupplier remainingNanos) {
         if (condition.getAsBoolean()) {
             return;
         }
@@ -498,7 +513,12 @@ public final class QueryTask implements MemoryHolder {
         callBlocking(() -> {
             try {
                 while (!condition.getAsBoolean()) {
-                    LockSupport.park(this);
+                    long timeoutNanos = remainingNanos.getAsLong();
+                    if (timeoutNanos == Long.MAX_VALUE) {
+                        LockSupport.park(this);
+                    } else {
+                        LockSupport.parkNanos(this, timeoutNanos);
+                    }
                 }
                 return true;
             } finally {
