@@ -4,6 +4,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 [scripts.tsv](../tools/repro/scripts.tsv). These are the decisions and measurements:
 
 - [Aggregate cache](decisions/aggregate-cache.md)
+- [Stripes and scan workers](decisions/scan-workers.md)
 - [Shared and stored aggregates](decisions/shared-aggregates.md)
 - [The large workload](decisions/large-workload.md)
 - [Cached aggregates by row id range](decisions/aggregates-by-row-id.md)

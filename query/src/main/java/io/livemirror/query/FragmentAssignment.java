@@ -34,7 +34,7 @@ record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> so
 
     ByteBuffer encodeAssignment() {
         int sourceBytes = Stream.concat(sources.stream(), standbySources.stream())
-                .mapToInt(source -> 3 * Integer.BYTES + 3 * Long.BYTES + 3 * source.name.length())
+                .mapToInt(source -> 4 * Integer.BYTES + 3 * Long.BYTES + 3 * source.name.length())
                 .sum();
         ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + sourceBytes)
                 .putLong(snapshotId)
@@ -52,7 +52,7 @@ record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> so
                     message.getInt(),
                     new String(Fields.getBytes(message), StandardCharsets.UTF_8),
                     message.getLong(),
-                    signedCount < 0 ? new Stripes(message.getLong(), message.getLong()) : Stripes.ALL,
+                    signedCount < 0 ? new Stripes(message.getLong(), message.getLong(), message.getInt()) : Stripes.ALL,
                     signedCount < 0 ? message.getInt() : OWN_REPLICA));
         }
         return sources;
@@ -69,6 +69,7 @@ record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> so
             if (hasStripes) {
                 buffer.putLong(source.stripes.rowIdCount())
                         .putLong(source.stripes.slotMask())
+                        .putInt(source.stripes.tableId())
                         .putInt(source.replicaNodeId);
             }
         }

@@ -140,7 +140,7 @@ final class GatherExecution {
         requestMemory = runtime.task().getMemory().createReservation();
         isStage = PlanNodes.hasExchange(fragment.plan());
         mode = ScanMode.chooseMode(query.request, fragment, query.lastScannedRowCount, isRepeated());
-        isSmall = mode == ScanMode.SHORT
+        isSmall = !mode.isLong()
                 && !isStage
                 && (query.isCheap || fragment.broadcasts().isEmpty())
                 && hasOnlySmallScans(fragment.plan(), query, false);
@@ -248,7 +248,7 @@ final class GatherExecution {
     private void startSplits(List<Split> splits) {
         List<SourceDefinition> sources = Split.listSources(splits);
         // Scan workers cache the buffered rows of the usual replica.
-        boolean prefersUsualReplica = mode == ScanMode.SHORT
+        boolean prefersUsualReplica = !mode.isLong()
                 ? isCached() || (isRepeated() && exchangesAggregates(fragment.plan()))
                 : query.assigner.usesWorkers(mode);
         Map<Integer, List<SourceDefinition>> sourcesByNode = isSmall
@@ -330,7 +330,7 @@ final class GatherExecution {
     }
 
     private boolean isHedgeable() {
-        return mode == ScanMode.SHORT
+        return !mode.isLong()
                 && !isStage
                 && runtime.counters() == null
                 && (isSmall
@@ -441,7 +441,7 @@ final class GatherExecution {
 
     private FragmentAssignment createAssignment(int nodeId, List<Split> splits) {
         List<SourceDefinition> sources = Split.listSources(splits);
-        List<Split> standbySplits = isSmall || mode != ScanMode.SHORT || !isCached()
+        List<Split> standbySplits = isSmall || mode.isLong() || !isCached()
                 ? List.of()
                 : listSources().stream()
                         .filter(source ->

@@ -7,18 +7,20 @@ import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scan.KeyLookups;
+import io.livemirror.execution.scan.Stripes;
 import io.livemirror.storage.ColumnCondition;
 import java.util.Collections;
 import java.util.List;
 
-/** How a fragment's input is divided among nodes. */
-enum ScanMode {
+/**
+ * How a fragment's input is divided among nodes.
+ *
+ * @param isLong whether it goes to the scan workers, or else to idle replicas too
+ * @param stripedTableId the result of {@link StripeAnalysis#findStripedTableId}
+ */
+record ScanMode(boolean isLong, int stripedTableId) {
     /** One replica reads each source, with its indexes and cached aggregates. */
-    SHORT,
-    /** A long scan whose plan needs all rows of a source on one node, which is a scan worker if there is one. */
-    WHOLE_SOURCES,
-    /** A long scan whose stripes go to the scan workers, or else to the idle replicas. */
-    STRIPES;
+    static final ScanMode SHORT = new ScanMode(false, StripeAnalysis.NO_TABLE);
 
     private static final int MIN_STRIPE_COUNT = 4;
     /** A query with a freshness limit is a dashboard, unless it has scanned this many stripes: about a second of CPU time. */
@@ -58,7 +60,13 @@ enum ScanMode {
                 || (usesCache && hasCacheableAggregate(fragment.plan(), request.evaluationContext()))) {
             return SHORT;
         }
-        return StripeAnalysis.canStripe(fragment.plan()) ? STRIPES : WHOLE_SOURCES;
+        return new ScanMode(true, StripeAnalysis.findStripedTableId(fragment.plan()));
+    }
+
+    /** Striping a probe table repeats the builds, so it is only for a query that would leave workers idle. */
+    boolean dividesSources(int sourceCount, int workerCount) {
+        return stripedTableId == Stripes.ALL_TABLES
+                || (stripedTableId != StripeAnalysis.NO_TABLE && (workerCount == 0 || sourceCount < workerCount));
     }
 
     /** Only a replica has row ids and indexes. A join looks up the few keys of a broadcast in an index of the scan's output. */

@@ -113,7 +113,7 @@ final class SplitAssigner {
     }
 
     private List<Integer> listWorkerIds(ScanMode mode, Predicate<Integer> isExcluded) {
-        return mode == ScanMode.SHORT ? List.of() : workers.listWorkerIds(isExcluded);
+        return mode.isLong() ? workers.listWorkerIds(isExcluded) : List.of();
     }
 
     private Map<Integer, List<Split>> divideSplits(
@@ -132,7 +132,7 @@ final class SplitAssigner {
                 Split split = Objects.requireNonNull(splitsBySourceId.get(source.id()));
                 long slotMask = split.stripes.slotMask();
                 Map<Integer, Long> masksByNodeId;
-                if (mode != ScanMode.STRIPES || !split.isDivisible()) {
+                if (!mode.dividesSources(splits.size(), workerIds.size()) || !split.isDivisible()) {
                     masksByNodeId = Map.of(
                             owners == null ? replicaId : owners.getFirstOwnerId(source.id(), slotMask), slotMask);
                 } else if (owners != null) {
@@ -147,7 +147,9 @@ final class SplitAssigner {
                 masksByNodeId.forEach((nodeId, mask) -> splitsByNode
                         .computeIfAbsent(nodeId, _ -> new ArrayList<>())
                         .add(split.createCopy(
-                                mask == slotMask ? split.stripes : new Stripes(getStripeRowCount(), mask),
+                                mask == slotMask
+                                        ? split.stripes
+                                        : new Stripes(getStripeRowCount(), mask, mode.stripedTableId()),
                                 owners == null ? FragmentAssignment.OWN_REPLICA : replicaId)));
             }
         });

@@ -13,7 +13,7 @@ class StripedQueryTest {
     private static final String STRIPED_QUERY = "SELECT id FROM large WHERE x > 0";
 
     @ParameterizedTest
-    @CsvSource({"2, 1, 0", "1, 3, 2"})
+    @CsvSource({"2, 1, 0", "1, 2, 3"})
     void matchesPostgres(int nodeCount, int sourceCount, int workerCount) throws Exception {
         try (DifferentialDatabases databases = new DifferentialDatabases(nodeCount)) {
             databases.cluster.setScanWorkerCount(workerCount);
@@ -22,7 +22,8 @@ class StripedQueryTest {
                     databases.livemirror,
                     "SET scan_stripe_rows = 1; SET exchange_min_rows = 0; SET aggregate_cache = off");
             databases.waitForCounter(
-                    STRIPED_QUERY, workerCount == 0 ? "Striped fragments: 2" : "Fragments on scan workers: 2");
+                    STRIPED_QUERY,
+                    workerCount == 0 ? "Striped fragments: 2" : "Fragments on scan workers: " + workerCount);
             QueryStructureTest.compareStructures(databases, SEED * 41 + sourceCount, QUERY_COUNT);
             assertThat(databases.checkComparisons().get(QueryComparer.Verdict.SAME_ROWS))
                     .isGreaterThan(QUERY_COUNT);

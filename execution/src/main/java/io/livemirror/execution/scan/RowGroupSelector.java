@@ -28,7 +28,8 @@ public final class RowGroupSelector {
                 : TableScans.findRows(
                         scan, source, null, KeyLookups.findConditions(scan, filters.getFirst(), List.of()));
         return source.stripes()
-                .selectRowGroups(views != null ? views : source.pin().getRowGroups(getTableId()));
+                .selectRowGroups(
+                        getTableId(), views != null ? views : source.pin().getRowGroups(getTableId()));
     }
 
     /** Returns whether the statistics of {@code view} prove that no scan accepts a row. */

@@ -10,22 +10,24 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A subset of each table of a source. Stripe {@code n} has the {@code rowIdCount} row ids from {@code n * rowIdCount}, and
+ * A subset of the rows of a source. Stripe {@code n} has the {@code rowIdCount} row ids from {@code n * rowIdCount}, and
  * belongs to slot {@code n % SLOT_COUNT}. Replicas agree on row ids but not on files, so only this division reads each row once.
  *
  * @param slotMask has a bit for each selected slot
+ * @param tableId the only table that is divided, or {@link #ALL_TABLES}
  */
-public record Stripes(long rowIdCount, long slotMask) {
+public record Stripes(long rowIdCount, long slotMask, int tableId) {
+    public static final int ALL_TABLES = -1;
     public static final int SLOT_COUNT = Long.SIZE;
-    public static final Stripes ALL = new Stripes(Long.MAX_VALUE, -1L);
+    public static final Stripes ALL = new Stripes(Long.MAX_VALUE, -1L, ALL_TABLES);
 
     public boolean hasAllRows() {
         return slotMask == -1L;
     }
 
     /** Returns views in which the rows of all other stripes are invisible. */
-    List<RowGroupView> selectRowGroups(List<RowGroupView> views) {
-        return hasAllRows()
+    List<RowGroupView> selectRowGroups(int viewTableId, List<RowGroupView> views) {
+        return hasAllRows() || (tableId != ALL_TABLES && tableId != viewTableId)
                 ? views
                 : views.stream()
                         .flatMap(view -> Stream.ofNullable(selectRows(view)))

@@ -134,7 +134,7 @@ public final class TableScans implements MorselSource {
             } else {
                 context.addCounter("Index lookups", 1);
             }
-            views = source.stripes().selectRowGroups(views);
+            views = source.stripes().selectRowGroups(scan.table().id(), views);
             RowSampler sampler = sample == null ? null : RowSampler.create(sample, source);
             for (RowGroupView view : startsAtNewest ? views.reversed() : views) {
                 rowGroups.add(new Morsel(

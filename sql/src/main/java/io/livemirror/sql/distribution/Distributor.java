@@ -181,7 +181,9 @@ public final class Distributor {
         RowDistribution input = placeNode(rows);
         List<Expression> keys = Assignment.getValues(aggregate.keys());
         List<Expression> outputKeys = List.copyOf(Assignment.getColumns(aggregate.keys()));
-        if ((isGrouped(input, keys) && !needsStripes(input, rows, keys))
+        boolean hasLargeState =
+                aggregate.calls().stream().anyMatch(call -> AggregateFunctions.hasLargeState(call.name()));
+        if ((isGrouped(input, keys) && (hasLargeState || !needsStripes(input, rows, keys)))
                 || !aggregate.calls().stream().allMatch(AggregateInvocation::isSplittable)) {
             RowDistribution grouped = groupRows(input, rows, keys);
             LogicalNode plan = LogicalNode.of(aggregate, grouped.plan());
@@ -198,9 +200,7 @@ public final class Distributor {
         if (hasSingleSource
                 || keys.isEmpty()
                 || !isLarge(rows)
-                || (estimator.estimateMaxGroupCount(rows, keys) <= (double) maxGroupCount
-                        && aggregate.calls().stream()
-                                .noneMatch(call -> AggregateFunctions.hasLargeState(call.name())))) {
+                || (estimator.estimateMaxGroupCount(rows, keys) <= (double) maxGroupCount && !hasLargeState)) {
             return RowDistribution.ofGateway(LogicalNode.of(twoPhase, gatherRows(input)));
         }
         boolean hasManySampledGroups = rows.listOperators().stream()
@@ -220,11 +220,8 @@ public final class Distributor {
                 && input.isDistributed()
                 && rows.getFreeColumns().isEmpty()
                 && rows.listOperators().stream()
-                        .allMatch(operator -> operator instanceof Filter
-                                || operator instanceof Compute
-                                || operator instanceof GroupingSets
-                                || (operator instanceof Scan scan
-                                        && scan.statistics().rowCount() / STRIPED_ROW_FACTOR >= minExchangeRowCount))
+                        .anyMatch(operator -> operator instanceof Scan scan
+                                && scan.statistics().rowCount() / STRIPED_ROW_FACTOR >= minExchangeRowCount)
                 && (keys.isEmpty() || estimator.estimateGroupCount(rows, keys) <= MAX_SMALL_ROW_COUNT);
     }
 

@@ -64,7 +64,7 @@ class PlanShapeTest {
     void runsEveryJoinBesideTheOnlySource() {
         catalog.sourceCount = 1;
         assertThat(formatShape("SELECT count(*) FROM parcel JOIN orders ON parcel_id = customer_id"))
-                .isEqualTo("Gather(SINGLE(INNER(parcel, orders)))");
+                .isEqualTo("FINAL(Gather(PARTIAL(INNER(parcel, orders))))");
     }
 
     @Test

@@ -1,0 +1,40 @@
+# Stripes and scan workers
+
+A source was scanned on one replica, with the cores that replay leaves. More scans needed more replicas that each replay everything, and
+the largest source bounded every query.
+
+## One mechanism
+
+A `Split` is a source, a set of its stripes, and the replica that pins it. A replica that runs a split applies the stripes to its own views. For a
+worker, the same views are encoded. So failover, hedging and the resumption of streams have one implementation, and the replicas can take over
+from the last worker in the middle of a cursor.
+
+| Question | Choice | Rejected, without being built |
+| --- | --- | --- |
+| How does the gateway name stripes, when it knows no row id ranges? | A mask of 64 slots: stripe `n` is in slot `n % 64`. A source is then on at most 64 workers. | Asking replicas for their ranges costs a round trip, and a list of 6,000 stripes per source at full size. |
+| Stripe size | 2^20 row ids, twice the largest file | 2^22 leaves the benchmark's tables one stripe per source. |
+| Owners | Rendezvous hashing, with the load bounded to 1.03 of the mean in each prefix of the slots | Plain rendezvous hashing of 150 stripes over 4 workers leaves the busiest 15% above the mean (computed). |
+| Rows in write buffers | The replica encodes each column as a small data file, and the worker caches it by row group and row range. A growing buffer is cut every 2,048 rows. | If the replica scanned them, or sent them for each query, its cost would grow with the scans and not with the changes. |
+| Bitmaps | Windows of 2 million rows, two ahead of the scan, with runs of equal words collapsed | Sending them with the file list takes 1 GB per full-size source. |
+| Which plans may be striped | An allowlist over the physical fragment (`StripeAnalysis`) | A planner's mark on `Gather` would be stale after `BroadcastFallback` and `FragmentDispatch`, which cut fragments at run time. |
+| Joins within a source | Whole sources, or the probe table's stripes if nodes would be idle | Striping them always repeats each build on every worker. The price is that a worker caches the joined columns of its whole sources too. |
+| Which workers are up | The gateway probes them on the query channel. | A field in the watermark reports |
+
+## What went wrong
+
+- The first run returned every row twice: the stripes reached the node, but not its `PinnedSource`. Tiny stripes showed it at once.
+- The limit on a buffered column counted decoded bytes. Strings with a long common prefix then sent every scan back to the replicas, with right answers,
+  so only an assertion on `Fragments on scan workers` noticed. It now counts encoded bytes.
+- `ScanReadAhead` opened files inside a monitor. Opening gives up the thread's slot, so the other threads could hold all slots while they waited for the monitor.
+  Replicas have their files open, and workers do not. Found by reading.
+- `SET scan_stripe_rows = 1` would have made a replica keep 4 bytes of bounds per row. Large tables now get at least 65,536 row ids per stripe, or at most about 130,000 stripes.
+- A build input that each node computes must be equal on all of them. `row_number()` with ties is not, so only scans and joins of them qualify.
+- A plan for one source had a single-step aggregate, which cannot be striped. The planner now splits it if the table is large and the groups are few.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| `StripedQueryTest`, `LargeAggregationTest` | No difference from PostgreSQL with stripes of 1 and of 1,000 rows |
+| `scan_worker_history.py`, seed 1 on a directory and seed 2 on S3 | 1,565 and 2,498 answers through 10 faults each, and 80 and 141 rewrites. None was wrong, and no query failed. |
+| `scan_worker_features.py` | Workers and replicas agree through indexes, DDL, a truncation, a row policy and a join with a temporary table |
