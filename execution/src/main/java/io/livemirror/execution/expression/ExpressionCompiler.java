@@ -56,7 +56,7 @@ public final class ExpressionCompiler {
         if (column != null) {
             return new DictionaryEvaluator(
                     column,
-                    new ExpressionCompiler(context, false).compileNode(Expressions.remapColumns(expression, _ -> 0)),
+                    MemoizingEvaluator.wrapIfSlow(new ExpressionCompiler(context, false).compileNode(Expressions.remapColumns(expression, _ -> 0)), expression),
                     expression.type());
         }
         return switch (expression) {
