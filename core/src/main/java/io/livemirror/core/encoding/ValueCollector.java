@@ -18,7 +18,8 @@ public final class ValueCollector {
 
     public ValueCollector(DataType type, @Nullable StringInterner interner, int maxRowCount) {
         buffer = new VectorBuffer(type);
-        this.interner = interner;
+        if (interner == null) { buffer.expectRows(maxRowCount); }
+this.interner = interner;
         codes = new int[interner == null ? 0 : maxRowCount];
     }
 

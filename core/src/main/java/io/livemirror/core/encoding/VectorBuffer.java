@@ -370,7 +370,10 @@ public final class VectorBuffer {
         return nulls;
     }
 
-    private void reserveRows(int count) {
+    /** Makes an empty buffer allocate its arrays for exactly {@code count} rows. */
+void expectRows(int count) { capacity = Math.max(capacity, count + PADDING); }
+
+private void reserveRows(int count) {
         if (rowCount + count + PADDING > capacity) {
             int requiredCount = rowCount + count;
             capacity = Math.max(Long.SIZE, Integer.highestOneBit(Math.max(1, requiredCount - 1)) << 1) + PADDING;

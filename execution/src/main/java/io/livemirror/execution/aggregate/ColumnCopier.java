@@ -112,16 +112,9 @@ final class ColumnCopier {
                     return buildDictionaryVector(strings.getDictionary());
                 }
             }
-            ColumnVector vector = type.kind() == TypeKind.NUMERIC
-                    ? NumericVectors.narrowVector(buffer.toNarrowVector(), rowCount)
-                    : buffer.toVector();
-            // The buffer's arrays have spare capacity.
-            return vector instanceof LongVector longs
-                    ? new LongVector(Arrays.copyOf(longs.values(), rowCount), longs.nulls(), longs.scale())
-                    : vector;
-        }
+            return type.kind() == TypeKind.NUMERIC ? NumericVectors.narrowVector(buffer.toNarrowVector(), rowCount) : buffer.toVector(); }
 
-        private ColumnVector buildDictionaryVector(Dictionary dictionary) {
+private ColumnVector buildDictionaryVector(Dictionary dictionary) {
             int[] codes = values.getCodes();
             int codeCount = values.getCodeCount();
             if (dictionary.size() == 0) {

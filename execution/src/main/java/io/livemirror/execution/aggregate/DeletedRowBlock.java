@@ -56,7 +56,7 @@ final class DeletedRowBlock {
                 byteCount += switch (vector) {
                     case null -> 0L;
                     case DictionaryVector _ -> (Integer.BYTES + 1L) * rowCount;
-                    case LongVector _ -> (Long.BYTES + 1L) * rowCount;
+                    case LongVector longs -> (long) Long.BYTES * longs.values().length + rowCount;
                     case BytesVector bytes -> bytes.data().length + (2L * Integer.BYTES + 1) * bytes.starts().length;
                 };
             }

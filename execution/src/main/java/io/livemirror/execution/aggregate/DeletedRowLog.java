@@ -47,13 +47,15 @@ final class DeletedRowLog {
     private final Map<AggregateCache.Query, Demand> demandsByOwner = new HashMap<>();
     private final Map<ColumnSchema, ColumnCopier> copiers = new HashMap<>();
 
-    /** Guards the next two fields. Its holder gives up its slot to read spilled deletions, so a waiter must not occupy one. */
+    /** Guards the next three fields. Its holder gives up its slot to read spilled deletions, so a waiter must not occupy one. */
     private final Lock chunkLock = new ReentrantLock();
 
     /** They cover consecutive intervals. */
     private final Deque<Chunk> chunks = new ArrayDeque<>();
 
     private boolean isClosed;
+/** Sizes the array of the next chunk. Any value is correct. */
+private double deletionsPerMicrosecond;
 
     /** A query will next need {@code columns} of the rows from {@code minRowId} that are deleted after {@code timestamp}. */
     private record Demand(List<ColumnCopier> columns, long minRowId, long timestamp, long createdNanos) {}
@@ -187,8 +189,9 @@ final class DeletedRowLog {
         return chunk;
     }
 
-    private static @Nullable Chunk tryReadChunk(TableHistory history, long afterTimestamp, long throughTimestamp) {
-        PairArray deletions = new PairArray(64);
+    private @Nullable Chunk tryReadChunk(TableHistory history, long afterTimestamp, long throughTimestamp) {
+        double intervalMicros = (double) throughTimestamp - (double) afterTimestamp + 1;
+PairArray deletions = new PairArray((int) Math.clamp(1.25 * deletionsPerMicrosecond * intervalMicros, 64, Batch.TARGET_ROW_COUNT));
         boolean isKept = history.tryVisitDeletions(afterTimestamp, throughTimestamp, (timestamp, rowId) -> {
             if (deletions.getSize() < MAX_CHUNK_ROW_COUNT) {
                 deletions.addPair(rowId, timestamp);
@@ -197,7 +200,8 @@ final class DeletedRowLog {
         if (!isKept || deletions.getSize() == MAX_CHUNK_ROW_COUNT) {
             return null;
         }
-        deletions.sortByKey();
+        deletionsPerMicrosecond = deletions.getSize() / intervalMicros;
+deletions.sortByKey();
         List<DeletedRowBlock> blocks = new ArrayList<>(1);
         for (int from = 0; from < deletions.getSize(); from += blocks.getLast().rowIds.length) {
             int to = Math.min(deletions.getSize(), from + Batch.TARGET_ROW_COUNT);
