@@ -18,8 +18,10 @@ public final class ValueCollector {
 
     public ValueCollector(DataType type, @Nullable StringInterner interner, int maxRowCount) {
         buffer = new VectorBuffer(type);
-        if (interner == null) { buffer.expectRows(maxRowCount); }
-this.interner = interner;
+        if (interner == null) {
+            buffer.expectRows(maxRowCount);
+        }
+        this.interner = interner;
         codes = new int[interner == null ? 0 : maxRowCount];
     }
 

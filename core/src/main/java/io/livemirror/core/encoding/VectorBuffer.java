@@ -371,9 +371,11 @@ public final class VectorBuffer {
     }
 
     /** Makes an empty buffer allocate its arrays for exactly {@code count} rows. */
-void expectRows(int count) { capacity = Math.max(capacity, count + PADDING); }
+    void expectRows(int count) {
+        capacity = Math.max(capacity, count + PADDING);
+    }
 
-private void reserveRows(int count) {
+    private void reserveRows(int count) {
         if (rowCount + count + PADDING > capacity) {
             int requiredCount = rowCount + count;
             capacity = Math.max(Long.SIZE, Integer.highestOneBit(Math.max(1, requiredCount - 1)) << 1) + PADDING;

@@ -13,11 +13,9 @@ import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.DictionaryVector;
-import io.livemirror.core.vector.LongVector;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.TableHistory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -112,9 +110,12 @@ final class ColumnCopier {
                     return buildDictionaryVector(strings.getDictionary());
                 }
             }
-            return type.kind() == TypeKind.NUMERIC ? NumericVectors.narrowVector(buffer.toNarrowVector(), rowCount) : buffer.toVector(); }
+            return type.kind() == TypeKind.NUMERIC
+                    ? NumericVectors.narrowVector(buffer.toNarrowVector(), rowCount)
+                    : buffer.toVector();
+        }
 
-private ColumnVector buildDictionaryVector(Dictionary dictionary) {
+        private ColumnVector buildDictionaryVector(Dictionary dictionary) {
             int[] codes = values.getCodes();
             int codeCount = values.getCodeCount();
             if (dictionary.size() == 0) {

@@ -54,8 +54,8 @@ final class DeletedRowLog {
     private final Deque<Chunk> chunks = new ArrayDeque<>();
 
     private boolean isClosed;
-/** Sizes the array of the next chunk. Any value is correct. */
-private double deletionsPerMicrosecond;
+    /** Sizes the array of the next chunk. Any value is correct. */
+    private double deletionsPerMicrosecond;
 
     /** A query will next need {@code columns} of the rows from {@code minRowId} that are deleted after {@code timestamp}. */
     private record Demand(List<ColumnCopier> columns, long minRowId, long timestamp, long createdNanos) {}
@@ -191,7 +191,8 @@ private double deletionsPerMicrosecond;
 
     private @Nullable Chunk tryReadChunk(TableHistory history, long afterTimestamp, long throughTimestamp) {
         double intervalMicros = (double) throughTimestamp - (double) afterTimestamp + 1;
-PairArray deletions = new PairArray((int) Math.clamp(1.25 * deletionsPerMicrosecond * intervalMicros, 64, Batch.TARGET_ROW_COUNT));
+        PairArray deletions = new PairArray(
+                (int) Math.clamp(1.25 * deletionsPerMicrosecond * intervalMicros, 64, Batch.TARGET_ROW_COUNT));
         boolean isKept = history.tryVisitDeletions(afterTimestamp, throughTimestamp, (timestamp, rowId) -> {
             if (deletions.getSize() < MAX_CHUNK_ROW_COUNT) {
                 deletions.addPair(rowId, timestamp);
@@ -201,7 +202,7 @@ PairArray deletions = new PairArray((int) Math.clamp(1.25 * deletionsPerMicrosec
             return null;
         }
         deletionsPerMicrosecond = deletions.getSize() / intervalMicros;
-deletions.sortByKey();
+        deletions.sortByKey();
         List<DeletedRowBlock> blocks = new ArrayList<>(1);
         for (int from = 0; from < deletions.getSize(); from += blocks.getLast().rowIds.length) {
             int to = Math.min(deletions.getSize(), from + Batch.TARGET_ROW_COUNT);

@@ -23,14 +23,15 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a range of ids that were deleted between two snapshots. For one thread. */
 final class DeletedRows {
     /** A smaller batch gets new arrays, so that a session's thread which corrects small tables keeps none. */
-private static final int MIN_REUSED_ROW_COUNT = 256;
+    private static final int MIN_REUSED_ROW_COUNT = 256;
 
-private static final int MAX_REUSED_COLUMN_COUNT = 6;
+    private static final int MAX_REUSED_COLUMN_COUNT = 6;
 
-/** By column. A sink does not keep its batch, and a new array costs more than filling it. */
-private static final ThreadLocal<long[][]> LONG_ARRAYS = ThreadLocal.withInitial(() -> new long[MAX_REUSED_COLUMN_COUNT][0]);
+    /** By column. A sink does not keep its batch, and a new array costs more than filling it. */
+    private static final ThreadLocal<long[][]> LONG_ARRAYS =
+            ThreadLocal.withInitial(() -> new long[MAX_REUSED_COLUMN_COUNT][0]);
 
-private final List<Selection> selections = new ArrayList<>();
+    private final List<Selection> selections = new ArrayList<>();
     private final long firstRowId;
     private long rowCount;
 
@@ -159,7 +160,8 @@ private final List<Selection> selections = new ArrayList<>();
     private static ColumnVector concatenateColumn(
             TableScan scan, int column, List<Slice> slices, int storedIndex, int rowCount) {
         ColumnVector first = slices.getFirst().vectors[storedIndex];
-        if (slices.size() == 1 && !(first instanceof LongVector)) { return first.select(slices.getFirst().indexes, rowCount);
+        if (slices.size() == 1 && !(first instanceof LongVector)) {
+            return first.select(slices.getFirst().indexes, rowCount);
         }
         boolean isUniform = true;
         for (Slice slice : slices) {
@@ -185,7 +187,8 @@ private final List<Selection> selections = new ArrayList<>();
 
     private static ColumnVector concatenateUniformColumn(
             ColumnVector first, List<Slice> slices, int storedIndex, int rowCount) {
-        long[] longs = allocateLongs(storedIndex, first instanceof LongVector ? rowCount : 0); int[] codes = new int[first instanceof LongVector ? 0 : rowCount];
+        long[] longs = allocateLongs(storedIndex, first instanceof LongVector ? rowCount : 0);
+        int[] codes = new int[first instanceof LongVector ? 0 : rowCount];
         boolean[] nulls = null;
         int offset = 0;
         for (Slice slice : slices) {
@@ -214,10 +217,14 @@ private final List<Selection> selections = new ArrayList<>();
                 : new LongVector(longs, nulls, ((LongVector) first).scale());
     }
 
-private static long[] allocateLongs(int storedIndex, int rowCount) {
-if (rowCount < MIN_REUSED_ROW_COUNT || storedIndex >= MAX_REUSED_COLUMN_COUNT) { return new long[rowCount]; }
-long[][] arrays = LONG_ARRAYS.get();
-if (arrays[storedIndex].length == 0) { arrays[storedIndex] = new long[Batch.TARGET_ROW_COUNT]; }
-return arrays[storedIndex];
-}
+    private static long[] allocateLongs(int storedIndex, int rowCount) {
+        if (rowCount < MIN_REUSED_ROW_COUNT || storedIndex >= MAX_REUSED_COLUMN_COUNT) {
+            return new long[rowCount];
+        }
+        long[][] arrays = LONG_ARRAYS.get();
+        if (arrays[storedIndex].length == 0) {
+            arrays[storedIndex] = new long[Batch.TARGET_ROW_COUNT];
+        }
+        return arrays[storedIndex];
+    }
 }

@@ -56,7 +56,7 @@ public final class ExpressionCompiler {
         if (column != null) {
             return new DictionaryEvaluator(
                     column,
-                    MemoizingEvaluator.wrapIfSlow(new ExpressionCompiler(context, false).compileNode(Expressions.remapColumns(expression, _ -> 0)), expression),
+                    new ExpressionCompiler(context, false).compileNode(Expressions.remapColumns(expression, _ -> 0)),
                     expression.type());
         }
         return switch (expression) {

@@ -29,11 +29,13 @@ public final class BatchFilter {
 
     /** Passes the scan's output columns of the accepted rows to {@code sink}. */
     public void outputAcceptedRows(Batch input, List<ColumnRange> ranges, BatchSink sink) {
-        if (ranges.isEmpty() && filter.nullTests().isEmpty() && filter.predicates().isEmpty()) {
-sink.accept(input.keepLeadingColumns(scan.outputColumnCount()));
-return;
-}
-int[] rowIndexes = Vectors.createRange(0, input.rowCount());
+        if (ranges.isEmpty()
+                && filter.nullTests().isEmpty()
+                && filter.predicates().isEmpty()) {
+            sink.accept(input.keepLeadingColumns(scan.outputColumnCount()));
+            return;
+        }
+        int[] rowIndexes = Vectors.createRange(0, input.rowCount());
         int count = input.rowCount();
         for (ColumnRange range : ranges) {
             count = filterRange((LongVector) input.columns()[range.column()], range, rowIndexes, count);
