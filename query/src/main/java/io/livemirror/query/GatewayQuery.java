@@ -74,7 +74,7 @@ final class GatewayQuery {
         this.services = services;
 
         this.request = request;
-        task = services.node.scheduler().createTask(request.snapshotOptions().hasStalenessLimit(), owner);
+        task = services.node.scheduler().createTask(request.snapshotOptions().needsFreshResult(), owner);
         result = new ResultBuffer(task);
         admission = new QueryAdmission(services.groupPermits, queue, task);
     }

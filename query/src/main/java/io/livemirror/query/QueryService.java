@@ -166,7 +166,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     }
 
     private AdmissionQueue chooseAdmission(QueryRequest request) {
-        if (!request.snapshotOptions().hasStalenessLimit()) {
+        if (!request.snapshotOptions().needsFreshResult()) {
             return defaultAdmission;
         }
         return request.isAggregateCacheEnabled() && aggregatesScan(request.plan(), false)

@@ -31,7 +31,7 @@ record ScanMode(boolean isLong, int stripedTableId) {
      * @param isRepeated whether the gateway has sent the fragment recently, with the aggregate cache enabled
      */
     static ScanMode chooseMode(QueryRequest request, Fragment fragment, long lastScannedRowCount, boolean isRepeated) {
-        boolean isFresh = request.snapshotOptions().hasStalenessLimit();
+        boolean isFresh = request.snapshotOptions().needsFreshResult();
         boolean isMeasured = lastScannedRowCount != QueryCosts.UNKNOWN_ROW_COUNT;
         long stripeRowCount = request.stripeRowCount();
         if (stripeRowCount == 0

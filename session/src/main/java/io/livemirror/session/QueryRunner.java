@@ -534,6 +534,7 @@ final class QueryRunner {
         Statement.Select select = Objects.requireNonNull(
                 findSelect(Objects.requireNonNull(statement.parsed()).statement()));
         SnapshotOptions options = createSnapshotOptions(select.stalenessHints());
+        options = select.subscriptionInterval() == null ? options : options.forSubscription();
         return plan.namedSnapshot != null
                 ? options.withNamedSnapshot(plan.namedSnapshot)
                 : snapshots.addJoinTimestamp(options, plan.committedCatalog);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param joinTimestampMicros the session's previous snapshot, which a source that has been activated since must reach; or
  *     {@link #NO_MIN_TIMESTAMP}
  * @param namedSnapshot the one that {@code snapshot_name} names
+ * @param isSubscription whether the query is one run of SUBSCRIBE
  */
 public record SnapshotOptions(
         long maxStalenessMicros,
@@ -24,7 +25,8 @@ public record SnapshotOptions(
         List<String> excludedSourceNames,
         long asOfTimestampMicros,
         long joinTimestampMicros,
-        @Nullable NamedSnapshot namedSnapshot) {
+        @Nullable NamedSnapshot namedSnapshot,
+        boolean isSubscription) {
     public static final long NEWEST_TIMESTAMP = Long.MIN_VALUE;
     public static final long NO_STALENESS_LIMIT = -1;
     public static final long NO_MIN_TIMESTAMP = Long.MIN_VALUE;
@@ -46,7 +48,8 @@ public record SnapshotOptions(
                 excludedSourceNames,
                 asOfTimestampMicros,
                 NO_MIN_TIMESTAMP,
-                null);
+                null,
+                false);
     }
 
     /** Creates options that read the newest snapshot. */
@@ -74,7 +77,8 @@ public record SnapshotOptions(
                 excludedSourceNames,
                 asOfTimestampMicros,
                 micros,
-                namedSnapshot);
+                namedSnapshot,
+                isSubscription);
     }
 
     public SnapshotOptions withNamedSnapshot(NamedSnapshot snapshot) {
@@ -86,7 +90,26 @@ public record SnapshotOptions(
                 excludedSourceNames,
                 asOfTimestampMicros,
                 joinTimestampMicros,
-                snapshot);
+                snapshot,
+                isSubscription);
+    }
+
+    public SnapshotOptions forSubscription() {
+        return new SnapshotOptions(
+                maxStalenessMicros,
+                stalenessWaitMicros,
+                minTimestampMicros,
+                sourceNames,
+                excludedSourceNames,
+                asOfTimestampMicros,
+                joinTimestampMicros,
+                namedSnapshot,
+                true);
+    }
+
+    /** Returns whether the query is admitted and scheduled as a dashboard, ahead of scans. */
+    public boolean needsFreshResult() {
+        return isSubscription || hasStalenessLimit();
     }
 
     public boolean hasAsOfTimestamp() {

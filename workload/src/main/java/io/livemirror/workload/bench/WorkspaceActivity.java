@@ -54,6 +54,9 @@ record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, 
                 observations.addAll(client.get());
             }
             observations.forEach(run::recordObservation);
+            report.putFigure(
+                    "subscription_states_per_second",
+                    window.selectObservations(observations, QueryRole.DASHBOARD).size() / window.getSeconds());
             checkSnapshots(snapshotTimestamps);
         } catch (ExecutionException | InterruptedException e) {
             throw new IllegalStateException(ErrorMessages.describe(e), e);
