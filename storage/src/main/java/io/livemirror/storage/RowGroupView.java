@@ -25,6 +25,10 @@ public interface RowGroupView {
         throw new IllegalStateException(getClass().getSimpleName() + " is not a row group of a replica");
     }
 
+    default boolean hasLocation() {
+        return false;
+    }
+
     /** Returns a row from {@code fromRow} on, before which none is visible. A view that has few of the rows thus lets a scan skip blocks. */
     default int findNextRow(int fromRow) {
         return fromRow;

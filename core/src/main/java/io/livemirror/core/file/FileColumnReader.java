@@ -27,7 +27,9 @@ import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.ColumnVector;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,12 @@ public final class FileColumnReader implements EncodedColumn {
     private static final int DISK_LOAD_WEIGHT = 2;
 
     private static final int[] FIRST_ROW_INDEX = {0};
+
+    /** Scans that need the same blocks at the same time wait for one read. A lock covers this many consecutive blocks. */
+    private static final int LOCKED_BLOCK_COUNT = 16;
+
+    private static final List<Object> SCAN_READ_LOCKS =
+            Stream.generate(Object::new).limit(4096).toList();
 
     private final FileColumn column;
     private final BufferPool pool;
@@ -458,6 +466,18 @@ public final class FileColumnReader implements EncodedColumn {
 
     /** Like {@link #loadSlots}, but returns 0 if the read or its checksum has failed. */
     private long tryLoadFromDisk(LocalRange range, int index, int endIndex, Extent extent, int previousScore) {
+        if (IoClass.getCurrent() != IoClass.SCAN) {
+            return tryReadSlots(range, index, endIndex, extent, previousScore);
+        }
+        synchronized (
+                SCAN_READ_LOCKS.get(Math.floorMod(
+                        System.identityHashCode(column) + index / LOCKED_BLOCK_COUNT, SCAN_READ_LOCKS.size()))) {
+            long address = getBuffers().tryPin(index);
+            return address != 0 ? address : tryReadSlots(range, index, endIndex, extent, previousScore);
+        }
+    }
+
+    private long tryReadSlots(LocalRange range, int index, int endIndex, Extent extent, int previousScore) {
         long[] address = {0};
         ReadBatch batch = new ReadBatch();
         batch.addRead(range, content -> {
@@ -605,6 +625,10 @@ public final class FileColumnReader implements EncodedColumn {
     /** Returns how many blocks this reader has read. */
     public int getReadBlockCount() {
         return readBlockCount;
+    }
+
+    public boolean hasReadDisk() {
+        return hasReadDisk;
     }
 
     /** Returns whether this reader has waited for the disk or the object store. */

@@ -77,6 +77,11 @@ public final class NodeContext implements OperatorContext, CacheRefresh.Schedule
     }
 
     @Override
+    public void markSharedScan() {
+        runtime.task().markSharedScan();
+    }
+
+    @Override
     public void yieldToScheduler() {
         runtime.task().yieldSlot();
     }

@@ -49,6 +49,11 @@ public final class OrderedOutput {
             }
 
             @Override
+            public boolean requiresMorselOrder() {
+                return true;
+            }
+
+            @Override
             public void accept(Batch batch) {
                 task.waitForConsumer(
                         0,

@@ -11,6 +11,11 @@ public interface BatchSink {
     /** Called by the pipeline before each morsel. Only sinks that hold no rows back pass it on. */
     default void startMorsel(int morselIndex) {}
 
+    /** Returns whether the index that {@link #startMorsel} receives must be the rows' position in their source. */
+    default boolean requiresMorselOrder() {
+        return false;
+    }
+
     /** Like {@link #startMorsel}, after the morsel. */
     default void finishMorsel() {}
 

@@ -19,6 +19,9 @@ public interface OperatorContext {
     /** Announces the rows of the row groups that are about to be read, so that a large scan is parallel from its start. */
     default void expectRows(long rowCount) {}
 
+    /** States that a scan shares its disk reads with others. Such queries alternate, because that works only while they advance together. */
+    default void markSharedScan() {}
+
     /** Returns the size of the batches of a scan that has output {@code outputBytes}. */
     default long computeBatchBytes(long outputBytes) {
         return SplittingSink.TARGET_BATCH_BYTES;

@@ -25,6 +25,11 @@ public abstract class StreamingSink implements BatchSink {
     }
 
     @Override
+    public boolean requiresMorselOrder() {
+        return output.requiresMorselOrder();
+    }
+
+    @Override
     public void finishMorsel() {
         output.finishMorsel();
     }

@@ -74,6 +74,12 @@ final class ScanReadAhead {
     }
 
     private void fillWindow(int firstIndex, List<Integer> loadedIds, RowGroupScanner scanner) {
+        if (nextIndex - windowShares.size() - firstIndex > Math.max(views.size() / 2.0, 1 / MIN_WINDOW_SHARE)) {
+            // A shared scan has wrapped around.
+            windowShares.clear();
+            usedShare = 0;
+            nextIndex = firstIndex;
+        }
         while (!windowShares.isEmpty() && nextIndex - windowShares.size() < firstIndex) {
             usedShare -= windowShares.remove();
         }

@@ -109,6 +109,11 @@ public record Stripes(long rowIdCount, long slotMask, int tableId) {
         }
 
         @Override
+        public boolean hasLocation() {
+            return view.hasLocation();
+        }
+
+        @Override
         public RowGroupLocation getLocation() {
             return view.getLocation();
         }

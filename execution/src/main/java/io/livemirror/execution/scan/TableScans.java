@@ -2,10 +2,12 @@ package io.livemirror.execution.scan;
 
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.KeyList;
+import io.livemirror.execution.operator.KeySet;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.plan.PlanNode.TableScan;
@@ -19,12 +21,14 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Splits a table scan into morsels. The morsels of a source, and the rows of a morsel, are in row id order, except that a descending top-N reads the newest blocks first. */
+/** Splits a table scan into morsels. The morsels of a source, and the rows of a morsel, are in row id order, except that a descending top-N reads the newest blocks first, and that a
+ * scan whose sink {@linkplain BatchSink#requiresMorselOrder permits it} follows the {@link SharedScanOrder}. */
 public final class TableScans implements MorselSource {
     private static final int MORSELS_PER_THREAD = 4;
     private static final int MIN_MORSEL_BLOCK_COUNT = 4;
     private static final int MAX_MORSEL_BLOCK_COUNT = 128;
     private static final int MAX_SELECTIVE_BLOCK_COUNT = 128;
+    private static final int MIN_SHARED_MORSEL_COUNT = 8;
 
     private final TableScan scan;
     private final ScanFilter filter;
@@ -34,9 +38,11 @@ public final class TableScans implements MorselSource {
 
     private final List<Morsel> rowGroups = new ArrayList<>();
     private final ScanReadAhead readAhead;
+    private final SharedScanOrder sharedOrder;
+    private boolean mayShareReads;
     private final @Nullable BlockPruner pruner;
 
-    private record Morsel(int rowGroupIndex, PinnedSource source, RowGroupView view, int fromRow, int toRow) {}
+    record Morsel(int rowGroupIndex, PinnedSource source, RowGroupView view, int fromRow, int toRow) {}
 
     private TableScans(
             TableScan scan, List<PinnedSource> sources, List<ColumnFilter> runtimeFilters, OperatorContext context) {
@@ -53,6 +59,11 @@ public final class TableScans implements MorselSource {
         pruner = scannedRowCount > MIN_MORSEL_BLOCK_COUNT * EncodedColumn.BLOCK_ROW_COUNT
                 ? new BlockPruner(scan, filter, conditions)
                 : null;
+        // A top-N prunes best in its own order.
+        mayShareReads = morsels.size() >= MIN_SHARED_MORSEL_COUNT
+                && rowGroups.stream().allMatch(rowGroup -> rowGroup.view.hasLocation())
+                && this.runtimeFilters.stream().allMatch(each -> each.values() instanceof KeySet);
+        sharedOrder = new SharedScanOrder(scan.table().id(), scan.columnIds(), morsels, context::markSharedScan);
         readAhead = new ScanReadAhead(
                 scan.columnIds(),
                 rowGroups.stream().map(Morsel::view).toList(),
@@ -69,6 +80,7 @@ public final class TableScans implements MorselSource {
             TableScan scan, List<PinnedSource> sources, int maxBlockCount, int minInterval, OperatorContext context) {
         TableScans sample = new TableScans(scan, sources, List.of(), context);
         sample.morsels.clear();
+        sample.mayShareReads = false;
         long blockCount = sample.rowGroups.stream()
                 .mapToLong(rowGroup -> EncodedColumn.countBlocks(rowGroup.toRow))
                 .sum();
@@ -201,7 +213,28 @@ public final class TableScans implements MorselSource {
     @Override
     public Reader createReader() {
         RowGroupScanner scanner = new RowGroupScanner(scan, filter, runtimeFilters, context);
-        return (morselIndex, sink) -> scanMorsel(morsels.get(morselIndex), scanner, sink);
+
+        return (morselIndex, sink) -> {
+            if (mayShareReads && !sink.requiresMorselOrder()) {
+                sharedOrder.scanNextRows(rows -> scanMorsel(rows, scanner, sink));
+            } else {
+                scanMorsel(morsels.get(morselIndex), scanner, sink);
+            }
+        };
+    }
+
+    private void recordDiskReads(RowGroupReader reader) {
+        List<Integer> coldIds = new ArrayList<>(0);
+        for (int columnId : scan.columnIds()) {
+            if (columnId != TableScan.SOURCE_COLUMN_ID
+                    && reader.findColumn(columnId) instanceof FileColumnReader column
+                    && column.hasReadDisk()) {
+                coldIds.add(columnId);
+            }
+        }
+        if (!coldIds.isEmpty()) {
+            sharedOrder.recordDiskReads(coldIds);
+        }
     }
 
     private EncodedColumn[] openColumns(Morsel morsel, RowGroupReader reader) {
@@ -234,6 +267,7 @@ public final class TableScans implements MorselSource {
                 scanner.scanVisibleRows(morsel.view, columns, filter.ranges(), morsel.fromRow, morsel.toRow, sink);
                 scanner.reportScannedRows();
                 if (morsel.view.getIndexedRowCount() == 0) {
+                    recordDiskReads(reader);
                     readAhead.finishMorsel(reader, EncodedColumn.countBlocks(morsel.toRow - morsel.fromRow));
                 }
             }

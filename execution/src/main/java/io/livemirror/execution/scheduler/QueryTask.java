@@ -85,7 +85,7 @@ public final class QueryTask implements MemoryHolder {
     private volatile boolean isParallel;
     private volatile boolean hasSmallInput;
     private volatile boolean isStreaming;
-    private volatile boolean scansDisk;
+    private volatile boolean sharesReads;
     private volatile boolean hasOutput;
     private volatile boolean runsOnCaller;
     private volatile boolean hasAbandonedCaller;
@@ -203,9 +203,13 @@ public final class QueryTask implements MemoryHolder {
         hasSmallInput = true;
     }
 
-    /** Makes the task alternate with its role's other scans of the disk, whatever their age and CPU time. */
-    public void markDiskScan() {
-        scansDisk = true;
+    /** Makes the task alternate with others at every yield, whatever their age and CPU time. */
+    public void markSharedScan() {
+        sharesReads = true;
+    }
+
+    boolean sharesReads() {
+        return sharesReads;
     }
 
     public boolean hasSmallInput() {
@@ -546,7 +550,7 @@ public final class QueryTask implements MemoryHolder {
 
     /** Returns how long this task's requests may wait behind newer ones. It grows with the task's CPU time. */
     long getDelayNanos(long nowNanos) {
-        if (scansDisk && !hasFreshnessLimit && !isShort()) {
+        if (sharesReads && !hasFreshnessLimit && !isShort()) {
             return TimeUnit.MILLISECONDS.toNanos(DEFAULT_DELAY_MILLIS[AGING_LEVEL]);
         }
         long runMillis = TimeUnit.NANOSECONDS.toMillis(runNanos.get());

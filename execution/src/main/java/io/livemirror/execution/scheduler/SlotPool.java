@@ -157,7 +157,9 @@ final class SlotPool {
             return true;
         }
         ResourceShare share = getShare(task);
-        if (isSharedByRole && thread.unchargedNanos >= ROLE_TIME_SLICE_NANOS && chargeCpuTime(share, thread)) {
+        if (isSharedByRole
+                && (thread.unchargedNanos >= ROLE_TIME_SLICE_NANOS || task.sharesReads())
+                && chargeCpuTime(share, thread)) {
             return true;
         }
         SlotRequest first = firstRequest;
@@ -165,7 +167,9 @@ final class SlotPool {
             return false;
         }
         long delayNanos = task.getDelayNanos(this, nowNanos);
-        boolean mayPreempt = first.delayNanos < delayNanos || nowNanos - thread.sliceStartNanos > TIME_SLICE_NANOS;
+        boolean mayPreempt = first.delayNanos < delayNanos
+                || nowNanos - thread.sliceStartNanos > TIME_SLICE_NANOS
+                || task.sharesReads();
         return mayPreempt && first.deadlineNanos - nowNanos < delayNanos;
     }
 

@@ -54,6 +54,11 @@ record IndexedRowGroup(PinnedRowGroup view, int[] matchedRows, int indexedRowCou
     }
 
     @Override
+    public boolean hasLocation() {
+        return view.hasLocation();
+    }
+
+    @Override
     public RowGroupLocation getLocation() {
         return view.getLocation();
     }

@@ -35,6 +35,11 @@ record PinnedRowGroup(Pin pin, RowGroup group, int rowCount) implements RowGroup
     }
 
     @Override
+    public boolean hasLocation() {
+        return true;
+    }
+
+    @Override
     public RowGroupLocation getLocation() {
         return new RowGroupLocation(
                 group.getId(),

@@ -1,0 +1,82 @@
+package io.livemirror.execution.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.execution.scan.TableScans.Morsel;
+import io.livemirror.storage.RowGroupLocation;
+import io.livemirror.storage.RowGroupView;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SharedScanOrderTest {
+    private static final int MORSEL_COUNT = 300;
+    private static final int MORSEL_BLOCK_COUNT = 100;
+    private static final int MORSEL_ROW_COUNT = MORSEL_BLOCK_COUNT * EncodedColumn.BLOCK_ROW_COUNT;
+    private static final int SCAN_COUNT = 4;
+    private static final int CACHED_BLOCK_COUNT = 8 * MORSEL_BLOCK_COUNT;
+
+    private final List<Morsel> morsels = IntStream.range(0, MORSEL_COUNT)
+            .mapToObj(SharedScanOrderTest::createMorsel)
+            .toList();
+    private final SequencedSet<Integer> cachedBlocks = new LinkedHashSet<>();
+    private int diskReadCount;
+
+    private static Morsel createMorsel(int index) {
+        // Only getLocation is called.
+        RowGroupView view = (RowGroupView) Proxy.newProxyInstance(
+                RowGroupView.class.getClassLoader(),
+                new Class<?>[] {RowGroupView.class},
+                (_, _, _) -> new RowGroupLocation(0, index / 4 * 400L, 0, null, 0, true, 0));
+        return new Morsel(
+                index,
+                new PinnedSource(1, "source", null),
+                view,
+                index % 4 * MORSEL_ROW_COUNT,
+                (index % 4 + 1) * MORSEL_ROW_COUNT);
+    }
+
+    private void readBlocks(SharedScanOrder scan, Morsel rows, List<Integer> takenIndexes) {
+        for (int row = rows.fromRow(); row < rows.toRow(); row += EncodedColumn.BLOCK_ROW_COUNT) {
+            takenIndexes.add(rows.rowGroupIndex() / 4 * 4 * MORSEL_BLOCK_COUNT + row / EncodedColumn.BLOCK_ROW_COUNT);
+            if (cachedBlocks.add(takenIndexes.getLast())) {
+                diskReadCount++;
+                scan.recordDiskReads(List.of(1));
+            }
+            if (cachedBlocks.size() > CACHED_BLOCK_COUNT) {
+                cachedBlocks.removeFirst();
+            }
+        }
+    }
+
+    /** The scans start one after another, and advance in turn over a small cache. */
+    @Test
+    void eachScanReadsEveryMorselOnceAndMostReadsAreShared() {
+        List<SharedScanOrder> scans = new ArrayList<>();
+        List<List<Integer>> takenIndexes = new ArrayList<>();
+        int[] callCounts = new int[SCAN_COUNT];
+
+        for (int step = 0; step < 100 * MORSEL_COUNT; step++) {
+            if (step % 100 == 0 && scans.size() < SCAN_COUNT) {
+                scans.add(new SharedScanOrder(-7, List.of(1, 2 + step), morsels, () -> {}));
+                takenIndexes.add(new ArrayList<>());
+            }
+            int scanIndex = step % scans.size();
+            if (callCounts[scanIndex]++ < MORSEL_COUNT) {
+                scans.get(scanIndex)
+                        .scanNextRows(rows -> readBlocks(scans.get(scanIndex), rows, takenIndexes.get(scanIndex)));
+            }
+        }
+        assertThat(takenIndexes)
+                .allSatisfy(indexes -> assertThat(indexes.stream().sorted().toList())
+                        .isEqualTo(IntStream.range(0, MORSEL_COUNT * MORSEL_BLOCK_COUNT)
+                                .boxed()
+                                .toList()));
+        assertThat(diskReadCount).isLessThan(2 * MORSEL_COUNT * MORSEL_BLOCK_COUNT);
+    }
+}
