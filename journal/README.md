@@ -5,6 +5,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 - [Aggregate cache](decisions/aggregate-cache.md)
 - [Stripes and scan workers](decisions/scan-workers.md)
+- [Fair shares among roles](decisions/fair-shares.md)
+- [Concurrent cold scans share their reads](decisions/shared-reads.md)
 - [Shared and stored aggregates](decisions/shared-aggregates.md)
 - [The large workload](decisions/large-workload.md)
 - [Cached aggregates by row id range](decisions/aggregates-by-row-id.md)
