@@ -61,6 +61,7 @@ class WorkloadCommandsTest {
         assertThat(report.get("wrong_answer_count").asLong())
                 .as(report.toString())
                 .isZero();
+        assertThat(report.get("failures").toString()).doesNotContain("the scenario failed");
         assertThat(report.get(figureName).asDouble()).isPositive();
     }
 

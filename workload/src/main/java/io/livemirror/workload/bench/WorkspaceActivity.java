@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -29,14 +30,15 @@ record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, 
     private static final Duration DASHBOARD_INTERVAL = Duration.ofMillis(100);
     private static final Duration MEASURED_INTERVAL = Duration.ofMillis(20);
     private static final double MAX_DELAY_MILLIS = 100;
+    /** Lets the last measured queries end before the snapshots are read. */
+    private static final long CHECK_DELAY_MICROS = 2 * Timestamps.MICROS_PER_SECOND;
+
     private static final Duration STATEMENT_TIMEOUT = Duration.ofMinutes(5);
 
     /** Starts in the warm-up, and returns after the measurement. */
     void runActivity() throws SQLException {
-        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(
-                        Thread.ofPlatform().daemon().factory());
-                QuerySession session = openSession(0)) {
-            List<Long> snapshotTimestamps = createSnapshots(session);
+        try (ExecutorService executor =
+                Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
             List<QueryTemplate> templates =
                     QueryTemplate.listByRole(run.getWorkload().kind(), QueryRole.DASHBOARD);
             List<Future<List<Observation>>> clients = new ArrayList<>();
@@ -46,6 +48,12 @@ record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, 
                         templates.get(index % templates.size()),
                         index / templates.size() % QueryTemplate.PARAMETER_SET_COUNT,
                         DASHBOARD_INTERVAL)));
+            }
+            // Snapshots of different times keep different files.
+            TimeWindow creationPeriod = new TimeWindow(run.getStartMicros(), window.interpolateTime(0.25));
+            for (int index : IntStream.range(0, SNAPSHOT_COUNT).toArray()) {
+                clients.add(executor.submit(
+                        () -> holdSnapshot(index, creationPeriod.interpolateTime((index + 0.5) / SNAPSHOT_COUNT))));
             }
             clients.add(executor.submit(this::measureDelay));
             clients.add(executor.submit(this::copyRepeatedly));
@@ -57,37 +65,28 @@ record WorkspaceActivity(int subscriptionCount, LoadRun run, TimeWindow window, 
             report.putFigure(
                     "subscription_states_per_second",
                     window.selectObservations(observations, QueryRole.DASHBOARD).size() / window.getSeconds());
-            checkSnapshots(snapshotTimestamps);
+
         } catch (ExecutionException | InterruptedException e) {
             throw new IllegalStateException(ErrorMessages.describe(e), e);
         }
     }
 
-    /** The timestamps are spread from now to a quarter of the measurement, so that the snapshots keep different files. */
-    private List<Long> createSnapshots(QuerySession session) throws SQLException {
-        long startMicros = Timestamps.getCurrentMicros() + 2 * Timestamps.MICROS_PER_SECOND;
-        TimeWindow period = new TimeWindow(startMicros, Math.max(startMicros, window.interpolateTime(0.25)));
-        List<Long> timestamps = new ArrayList<>();
-        for (int index = 0; index < SNAPSHOT_COUNT; index++) {
-            timestamps.add(period.interpolateTime((double) index / SNAPSHOT_COUNT));
-            ResultReader.executeStatements(
-                    session.getConnection(),
-                    List.of("CREATE SNAPSHOT bench_%d AT '%s'"
-                            .formatted(index, Timestamps.toInstant(timestamps.getLast()))));
-        }
-        return timestamps;
-    }
-
-    private void checkSnapshots(List<Long> timestamps) throws SQLException {
+    /** Creates a snapshot at {@code creationMicros}, and reads one table of it after the measurement. */
+    private List<Observation> holdSnapshot(int index, long creationMicros) throws SQLException {
         List<Table> tables = run.getWorkload().kind().getTables();
-        for (int index = 0; index < timestamps.size(); index++) {
-            try (QuerySession session = openSession(index)) {
-                Connection connection = session.getConnection();
-                ResultReader.executeStatements(
-                        connection,
-                        List.of("CREATE SNAPSHOT IF NOT EXISTS bench_" + index, "SET snapshot_name = bench_" + index));
-                run.recordObservation(readChecksum(session, tables.get(index % tables.size()), timestamps.get(index)));
-            }
+        Timestamps.sleepUntil(creationMicros);
+        try (QuerySession session = openSession(index)) {
+            Connection connection = session.getConnection();
+            ResultReader.executeStatements(
+                    connection, List.of("CREATE SNAPSHOT bench_" + index, "SET snapshot_name = bench_" + index));
+            String timestampText = ResultReader.queryRows(
+                            connection,
+                            "SELECT snapshot_timestamp FROM system.snapshots WHERE name = 'bench_%d'".formatted(index))
+                    .getFirst()
+                    .getFirst();
+            Timestamps.sleepUntil(window.endMicros() + CHECK_DELAY_MICROS);
+            return List.of(readChecksum(
+                    session, tables.get(index % tables.size()), Timestamps.toMicros(Instant.parse(timestampText))));
         }
     }
 
