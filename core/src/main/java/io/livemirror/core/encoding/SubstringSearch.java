@@ -41,8 +41,8 @@ public final class SubstringSearch {
         if (pattern.length == 0) {
             return start;
         }
-        if (pattern.length == 1 && caseMask == 0 && end - start <= 2 * Long.BYTES) {
-            int index = ByteArrays.findEitherByte(data, start, end, pattern[0], pattern[0]);
+        if (pattern.length == 1 && caseMask == 0) {
+            int index = findByte(data, start, end, pattern[0]);
             return index < end ? index : -1;
         }
         int limit = end - pattern.length + 1;
@@ -55,6 +55,19 @@ public final class SubstringSearch {
             index++;
         }
         return -1;
+    }
+
+    /** Returns the index of the first {@code value}, or one at or after {@code end}. */
+    private static int findByte(byte[] data, int start, int end, byte value) {
+        int index = start;
+        int vectorLimit = Math.min(end, data.length - ArrayKernels.BYTE_LANE_COUNT + 1);
+        for (; index < vectorLimit; index += ArrayKernels.BYTE_LANE_COUNT) {
+            long matches = ArrayKernels.matchBytes(data, index, (byte) -1, value);
+            if (matches != 0) {
+                return index + Long.numberOfTrailingZeros(matches);
+            }
+        }
+        return index >= end ? end : ByteArrays.findEitherByte(data, index, end, value, value);
     }
 
     /** Stores the starts of the first occurrences that do not overlap, as many as {@code starts} holds, and returns their count. */

@@ -83,7 +83,7 @@ class VectorKernelTest {
     private String generateTextCall() {
         String likePattern = repeatText(0, 5, "", () -> chooseText("%", "%", "_", "a", "ab", "é", "k", ","));
         return ("split_part(v, '%1$s', %3$d), left(v, %2$d), right(v, %2$d), strpos(v, '%1$s'), starts_with(v, '%1$s'),"
-                        + " btrim(v, '%1$s'), replace(v, '%1$s', 'é'), string_to_array(v, '%1$s'), lower(v), upper(v), length(v), concat(v, id, NULL), concat_ws(v, id, NULL, 'é'),"
+                        + " btrim(v, '%1$s'), replace(v, '%1$s', 'é'), replace(v, '%1$s', ''), replace(v, '%1$s', 'b'), string_to_array(v, '%1$s'), lower(v), upper(v), length(v), concat(v, id, NULL), concat_ws(v, id, NULL, 'é'),"
                         + " v LIKE '%4$s', v ILIKE '%%%4$s%%'")
                 .formatted(
                         chooseText("", "a", ",", "ab", "aa", "é"),

@@ -57,7 +57,7 @@ final class TextKernels {
                 SubstringSearch target = new SubstringSearch(row.getString(1));
                 return RowKernels.fromSliceFunction((data, start, length) -> {
                     int index = target.findFirst(data, start, start + length);
-                    return index < 0 ? 0 : Utf8.countCodePoints(data, start, index - start) + 1L;
+                    return index < 0 ? 0 : SubstringSearch.countCodePoints(data, start, index - start) + 1L;
                 });
             });
         }
@@ -132,6 +132,11 @@ final class TextKernels {
         SubstringSearch target = new SubstringSearch(row.getString(1));
         int replacementLength = row.getBytes(2).length;
         byte[] replacement = Arrays.copyOf(row.getBytes(2), replacementLength + ByteArrays.COPY_PADDING);
+        if (target.getLength() == 1 && replacementLength <= 1) {
+            byte targetByte = row.getBytes(1)[0];
+            return SliceKernels.fromWriter((data, start, end, output) ->
+                    replaceByte(data, start, end, targetByte, replacement[0], replacementLength, output));
+        }
         return target.getLength() == 0
                 ? general
                 : SliceKernels.fromWriter(writeParts(
@@ -141,6 +146,26 @@ final class TextKernels {
                             output.appendRange(replacement, 0, replacementLength);
                         },
                         (data, start, end, output) -> output.appendRange(data, start, end)));
+    }
+
+    /** It has no branch on the bytes, which would be mispredicted at each occurrence. */
+    private static void replaceByte(
+            byte[] data, int start, int end, byte target, byte replacement, int replacementLength, ValueBytes output) {
+        byte[] result = output.reserveBytes(end - start);
+        int position = output.getLength();
+        if (replacementLength == 0) {
+            for (int index = start; index < end; index++) {
+                byte value = data[index];
+                result[position] = value;
+                position += (((value ^ target) & 0xFF) + 0xFF) >>> Byte.SIZE;
+            }
+        } else {
+            for (int index = start; index < end; index++) {
+                int matchMask = (((data[index] ^ target) & 0xFF) - 1) >> Byte.SIZE;
+                result[position++] = (byte) (data[index] ^ ((target ^ replacement) & matchMask));
+            }
+        }
+        output.setLength(position);
     }
 
     private static Kernel createSplitKernel(Arguments row, Kernel general) {

@@ -127,6 +127,10 @@ public final class EntryRun extends ReferenceCounted {
     }
 
     private long readBits(int page, int position, int bitCount) {
+        if (file != null && bitCount <= Long.SIZE - Byte.SIZE) {
+            long offset = (long) page * PagedRange.PAGE_BYTES + Long.BYTES + position / Byte.SIZE;
+            return extractBits(file.pages.readLong(offset), 0, position % Byte.SIZE, bitCount);
+        }
         int word = 1 + (position >>> 6);
         return extractBits(readWord(page, word), readWord(page, word + 1), position, bitCount);
     }

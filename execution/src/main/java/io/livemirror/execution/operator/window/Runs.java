@@ -1,5 +1,6 @@
 package io.livemirror.execution.operator.window;
 
+import io.livemirror.core.encoding.NullFlags;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -27,6 +28,15 @@ interface Runs {
             for (int row = 1; row < rowCount; row++) {
                 long difference = values[row] ^ values[row - 1];
                 changes[row] |= (int) ((difference | -difference) >>> (Long.SIZE - 1));
+            }
+            return;
+        }
+        if (key instanceof LongVector(long[] values, boolean[] nullFlags, int _) && nullFlags != null) {
+            for (int row = 1; row < rowCount; row++) {
+                long difference = values[row] ^ values[row - 1];
+                int presence = NullFlags.countPresent(nullFlags, row);
+                changes[row] |= ((int) ((difference | -difference) >>> (Long.SIZE - 1)) & presence)
+                        | (presence ^ NullFlags.countPresent(nullFlags, row - 1));
             }
             return;
         }
