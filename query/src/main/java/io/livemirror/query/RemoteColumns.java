@@ -3,7 +3,7 @@ package io.livemirror.query;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.storage.RowGroupReader;
-import io.livemirror.storage.object.SharedFile;
+import io.livemirror.storage.shared.SharedFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;

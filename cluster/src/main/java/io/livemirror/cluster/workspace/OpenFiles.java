@@ -6,8 +6,8 @@ import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.execution.scan.GatewayTables;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.RowGroupReader;
-import io.livemirror.storage.object.SharedFile;
-import io.livemirror.storage.object.SharedFileCache;
+import io.livemirror.storage.shared.SharedFile;
+import io.livemirror.storage.shared.SharedFileCache;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

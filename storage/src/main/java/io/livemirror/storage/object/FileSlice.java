@@ -7,12 +7,12 @@ import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
 /** One data file of a pack. Closing it closes the pack. */
-class FileSlice implements ReadableFile {
+public class FileSlice implements ReadableFile {
     final RangeObject.Slice slice;
 
     private final ReadableFile pack;
 
-    FileSlice(ReadableFile pack, RangeObject.Slice slice) {
+    public FileSlice(ReadableFile pack, RangeObject.Slice slice) {
         this.pack = pack;
         this.slice = slice;
     }

@@ -1,4 +1,4 @@
-package io.livemirror.storage.object;
+package io.livemirror.storage.shared;
 
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.BytesBounds;
@@ -14,6 +14,8 @@ import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.memory.ReferenceCounted;
+import io.livemirror.storage.object.FileSlice;
+import io.livemirror.storage.object.RangeObject;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;

@@ -1,4 +1,4 @@
-package io.livemirror.storage.object;
+package io.livemirror.storage.shared;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
