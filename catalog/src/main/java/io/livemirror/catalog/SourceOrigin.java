@@ -139,6 +139,11 @@ public record SourceOrigin(
         return !connectorName.equals("postgres");
     }
 
+    /** Topics can omit changes without a trace, so a change that does not match the mirrored rows is the only evidence. */
+    public boolean failsOnAnomalies() {
+        return connectorName.equals("kafka");
+    }
+
     public String getOwnerId(Catalog catalog) {
         return ownerId == null ? catalog.clusterId() : ownerId;
     }

@@ -99,7 +99,7 @@ record FragmentRunner(
             case READY -> null;
             case LOADING -> "the load of table \"%s\" from source \"%s\" is incomplete";
             case MISSING_DATA ->
-                "table \"%s\" is missing data from source \"%s\": a partial update found no row; truncate or reload the table in that source";
+                "table \"%s\" is missing data from source \"%s\": a partial update found no row, or a Kafka record does not match the rows; truncate or reload the table in that source";
             case DUPLICATE_KEYS ->
                 "table \"%s\" has duplicate primary keys from source \"%s\", which were stored while the key was compared as text; reload the table in that source, or change the key's type to text";
         };

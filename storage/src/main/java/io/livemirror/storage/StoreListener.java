@@ -34,6 +34,11 @@ public interface StoreListener {
         return false;
     }
 
+    /** Returns whether an anomaly outside a load makes its table miss data. */
+    default boolean failsOnAnomalies() {
+        return false;
+    }
+
     /** Returns what a log needs to continue from a checkpoint that is being cut, or nothing. Called at the cut. */
     default byte[] describeLogPosition() {
         return new byte[0];

@@ -16,6 +16,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -32,7 +33,8 @@ record DebeziumColumn(
         String name,
         DataType type,
         Function<JsonNode, String> formatter,
-        @Nullable String problem) {
+        @Nullable String problem,
+        JsonNode schema) {
     private static final String UNAVAILABLE = "__debezium_unavailable_value";
     private static final String UNAVAILABLE_BASE64 = Base64.getEncoder().encodeToString(UNAVAILABLE.getBytes(UTF_8));
     private static final String UNAVAILABLE_NUMBERS =
@@ -40,6 +42,7 @@ record DebeziumColumn(
     private static final String PARAMETER_PREFIX = "__debezium.source.column.";
     private static final int MAX_NUMERIC_PRECISION = 1000;
     private static final long MIN_INFINITE_TIMESTAMP = 9_223_372_036_825_200_000L;
+    private static final Pattern PLACEHOLDER = Pattern.compile("[-0.:]*|false|\\{}|1970-01-01T[0:.]*Z|P[0.YMDTHS]*");
     private static final Pattern INTERVAL = Pattern.compile("P(.*)Y(.*)M(.*)DT(.*)H(.*)M(.*)S");
 
     static DebeziumColumn parse(JsonNode field, boolean isMysql) {
@@ -58,10 +61,32 @@ record DebeziumColumn(
                     name,
                     type,
                     selectFormatter(type, typeName, field.path("type").asText(), logicalName),
-                    null);
+                    null,
+                    field);
         } catch (LivemirrorException exception) {
-            return new DebeziumColumn(name, DataType.TEXT, JsonNode::asText, exception.getMessage());
+            return new DebeziumColumn(name, DataType.TEXT, JsonNode::asText, exception.getMessage(), field);
         }
+    }
+
+    boolean isNullable() {
+        return schema.path("optional").asBoolean();
+    }
+
+    boolean hasFractionalSeconds() {
+        return Set.of(TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL)
+                .contains(type.kind());
+    }
+
+    String getParameter(String suffix) {
+        return schema.path("parameters").path(PARAMETER_PREFIX + suffix).asText();
+    }
+
+    /** Returns whether Debezium can have substituted {@code value} because PostgreSQL did not send this column. */
+    boolean canBePlaceholder(JsonNode value) {
+        return value.isNull()
+                || value.isMissingNode()
+                || value.equals(schema.get("default"))
+                || (!isNullable() && PLACEHOLDER.matcher(value.asText()).matches());
     }
 
     /** Returns whether {@code value} stands for a large value that an update in PostgreSQL has left unchanged. */
@@ -153,7 +178,8 @@ record DebeziumColumn(
                         "\\x" + HexFormat.of().formatHex(Base64.getDecoder().decode(value.asText()));
             }
             case ARRAY ->
-                value -> value.valueStream()
+                value -> requireOneDimension(value, type)
+                        .valueStream()
                         .map(element -> element.isNull()
                                 ? "NULL"
                                 : '"' + element.asText().replace("\\", "\\\\").replace("\"", "\\\"") + '"')
@@ -164,6 +190,21 @@ record DebeziumColumn(
                 yield JsonNode::asText;
             }
         };
+    }
+
+    /** Debezium sends an inner array of integers as NULL, and one of texts as the name of a Java object. */
+    private static JsonNode requireOneDimension(JsonNode array, DataType type) {
+        boolean hasIntegers =
+                type.equals(DataType.ofArray(DataType.INTEGER)) || type.equals(DataType.ofArray(DataType.BIGINT));
+        if (!array.isEmpty()
+                && array.valueStream()
+                        .allMatch(element -> hasIntegers
+                                ? element.isNull()
+                                : element.asText().contains("[Ljava.lang.String;@"))) {
+            throw new LivemirrorException(
+                    SqlState.DATA_EXCEPTION, "an array can have several dimensions, which Debezium does not send");
+        }
+        return array;
     }
 
     private static Function<JsonNode, String> selectTimeFormatter(String typeName, String logicalName) {

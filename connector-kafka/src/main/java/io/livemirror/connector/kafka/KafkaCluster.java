@@ -83,6 +83,7 @@ record KafkaCluster(SourceUrl url) {
         return topics.values().stream()
                 .flatMap(List::stream)
                 .filter(info -> info.topic().equals(transactionTopic)
+                        || info.topic().equals(url.path() + ".message")
                         || (info.topic().startsWith(url.path() + ".")
                                 && info.topic().indexOf('.', url.path().length() + 1) > 0))
                 .map(info -> new TopicPartition(info.topic(), info.partition()))

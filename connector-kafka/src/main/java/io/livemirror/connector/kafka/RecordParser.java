@@ -51,6 +51,13 @@ final class RecordParser {
                 keyPrefix = nextKeyPrefix;
             }
             JsonNode payload = MAPPER.readTree(value, schemaPrefix.length, value.length - schemaPrefix.length);
+            if (payload.path("op").asText().equals("m") && !payload.hasNonNull("transaction")) {
+                return null;
+            }
+            if (shape != null && !shape.describesTable(payload.path("source"))) {
+                schemaPrefix = new byte[0];
+                return parseRecord(raw);
+            }
             return isChange
                             && !payload.path("source")
                                     .path("name")

@@ -7,6 +7,7 @@ import io.livemirror.core.error.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,21 @@ record RecordShape(
 
     String formatName() {
         return BindingRegistry.formatName(schemaName, name);
+    }
+
+    /** Returns what the types of times omit, in the form of {@code PublishedTable.versions}, of which any change discards the rows. */
+    Map<String, String> listPrecisions() {
+        return columns.values().stream()
+                .filter(DebeziumColumn::hasFractionalSeconds)
+                .collect(Collectors.toMap(
+                        column -> "precision of column " + column.name(),
+                        column -> column.getParameter(isMysql ? "length" : "scale")));
+    }
+
+    /** Tables whose names differ only in characters that a topic's name cannot have share a topic, and can share a schema. */
+    boolean describesTable(JsonNode source) {
+        return name.equals(source.path("table").asText())
+                && (isMysql || schemaName.equals(source.path("schema").asText()));
     }
 
     List<String> listColumnProblems() {

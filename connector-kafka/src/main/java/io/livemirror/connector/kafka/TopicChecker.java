@@ -91,7 +91,7 @@ final class TopicChecker {
         }
         return newestByTopic.values().stream()
                 .flatMap(raw -> Stream.ofNullable(new RecordParser(cluster).parseRecord(raw)))
-                .filter(sample -> !sample.getOperation().equals("t"))
+                .filter(sample -> !sample.getOperation().equals("t") && !sample.isMessage())
                 .toList();
     }
 }

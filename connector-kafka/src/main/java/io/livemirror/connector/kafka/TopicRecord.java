@@ -30,6 +30,11 @@ record TopicRecord(
         return getOperation().equals("r");
     }
 
+    /** Returns whether this is a logical decoding message, which its transaction counts as a change. */
+    boolean isMessage() {
+        return getOperation().equals("m");
+    }
+
     /** MySQL's TRUNCATE belongs to no transaction. */
     boolean isStandaloneTruncation() {
         return getOperation().equals("t") && !payload.hasNonNull("transaction");

@@ -9,6 +9,7 @@ import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.connector.runtime.table.TableHierarchy;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,10 @@ final class TopicTables {
 
     private final Map<String, String> topicsByName = new HashMap<>();
     private final Set<String> snapshotNames = new HashSet<>();
+
+    /** By table name, the columns that the catalog has dropped ahead of the saved position, so that records can still have them. */
+    private final Map<String, Set<String>> droppedNames = new HashMap<>();
+
     private boolean isLoading;
     private long targetRevision = -1;
     private long reconciledVersion = -1;
@@ -76,6 +82,7 @@ final class TopicTables {
         isLoading = true;
         filledTables.clear();
         snapshotNames.clear();
+        droppedNames.clear();
         problemsByName.clear();
         reconcileTables();
         listTables().forEach(table -> tables.invalidateTable(table, "Debezium has taken a snapshot"));
@@ -116,6 +123,9 @@ final class TopicTables {
     }
 
     void applyChange(TopicRecord change) {
+        if (change.isMessage()) {
+            return;
+        }
         ChangeRow oldKey = pendingKey;
         pendingKey = null;
         FollowedTable table = findWritableTable(change);
@@ -128,8 +138,10 @@ final class TopicTables {
             if (change.getOperation().equals("t")) {
                 batch.truncate(table.getSchema());
             } else if (change.startsKeyUpdate()) {
+                requireSentKey(change);
                 pendingKey = convertRow(change, table, "before");
             } else if (change.getOperation().equals("d")) {
+                requireSentKey(change);
                 batch.delete(convertRow(change, table, "before"));
             } else {
                 writeRow(change, oldKey, convertRow(change, table, "after"), batch);
@@ -137,7 +149,7 @@ final class TopicTables {
         } catch (LivemirrorException exception) {
             failTable(
                     change.getShape(),
-                    "has a row that cannot be stored: " + exception.getMessage() + "; correct that row, and "
+                    "has a row that cannot be stored: " + exception.getMessage() + "; correct that, and "
                             + SNAPSHOT_REMEDY);
         }
     }
@@ -146,8 +158,32 @@ final class TopicTables {
     void failTable(RecordShape shape, String problem) {
         PublishedTable old = Objects.requireNonNull(definitions.get(shape.formatName()));
         definitions.put(
-                shape.formatName(), createTable(old, old.columns(), old.keyNames(), problem, old.unpublishedNames()));
+                shape.formatName(),
+                createTable(old, old.columns(), old.keyNames(), problem, old.unpublishedNames(), old.versions()));
         reconcileTables();
+    }
+
+    /** Under REPLICA IDENTITY USING INDEX, a delete has that index's columns, and a placeholder for each other NOT NULL column. */
+    private static void requireSentKey(TopicRecord delete) {
+        RecordShape shape = delete.getShape();
+        JsonNode image = delete.payload().path("before");
+        if (shape.isMysql()
+                || shape.keyNames().stream()
+                        .noneMatch(
+                                name -> Objects.requireNonNull(shape.columns().get(name))
+                                        .canBePlaceholder(image.path(name)))) {
+            return;
+        }
+        List<DebeziumColumn> sentColumns = shape.columns().values().stream()
+                .filter(column -> !shape.keyNames().contains(column.name())
+                        && !column.canBePlaceholder(image.path(column.name())))
+                .toList();
+        // Only REPLICA IDENTITY FULL sends a nullable column.
+        if (!sentColumns.isEmpty() && sentColumns.stream().noneMatch(DebeziumColumn::isNullable)) {
+            throw new LivemirrorException(
+                    SqlState.DATA_EXCEPTION,
+                    "a delete can lack its primary key, so the table needs REPLICA IDENTITY DEFAULT");
+        }
     }
 
     private void writeRow(TopicRecord change, @Nullable ChangeRow oldKey, ChangeRow row, ChangeBatchBuilder batch) {
@@ -293,7 +329,14 @@ final class TopicTables {
                 : shape.keyNames().equals(old.keyNames())
                         ? old.keyProblem()
                         : "has another key than in its snapshot; " + SNAPSHOT_REMEDY;
-        return createTable(old, columns, shape.keyNames(), problem, omittedNames);
+        String reusedName = isFirst || problem != null
+                ? null
+                : ColumnReuse.findReusedName(old, shape, droppedNames.getOrDefault(shape.formatName(), Set.of()));
+        if (reusedName != null) {
+            problem = "had a migration that can have given the name of column \"%s\" to another column; %s"
+                    .formatted(reusedName, SNAPSHOT_REMEDY);
+        }
+        return createTable(old, columns, shape.keyNames(), problem, omittedNames, shape.listPrecisions());
     }
 
     /** The catalog can have followed a dropped or widened column whose transaction was not saved. Reverting that would discard rows. */
@@ -312,7 +355,15 @@ final class TopicTables {
                         .filter(bound -> bound.name().equals(column.name()))
                         .map(bound -> PublishedColumn.createPlain(column.number(), column.name(), bound.type(), null)))
                 .toList();
-        return createTable(saved, columns, saved.keyNames(), saved.keyProblem(), saved.unpublishedNames());
+        droppedNames.put(
+                saved.formatName(),
+                saved.columns().stream()
+                        .map(PublishedColumn::name)
+                        .filter(name ->
+                                columns.stream().noneMatch(kept -> kept.name().equals(name)))
+                        .collect(Collectors.toSet()));
+        return createTable(
+                saved, columns, saved.keyNames(), saved.keyProblem(), saved.unpublishedNames(), saved.versions());
     }
 
     private static PublishedTable createTable(
@@ -320,7 +371,8 @@ final class TopicTables {
             List<PublishedColumn> columns,
             List<String> keyNames,
             @Nullable String problem,
-            List<String> omittedNames) {
+            List<String> omittedNames,
+            Map<String, String> versions) {
         int maxNumber = columns.stream().mapToInt(PublishedColumn::number).reduce(old.maxColumnNumber(), Math::max);
         return new PublishedTable(
                 old.oid(),
@@ -333,7 +385,7 @@ final class TopicTables {
                 0,
                 "",
                 Map.of(),
-                Map.of(),
+                versions,
                 false,
                 omittedNames,
                 TableHierarchy.NONE,

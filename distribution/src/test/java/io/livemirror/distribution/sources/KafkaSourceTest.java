@@ -82,6 +82,54 @@ class KafkaSourceTest extends KafkaTestBase {
     }
 
     @Test
+    void ambiguousRecordsFailOnlyTheirTables() throws Exception {
+        // Each line has a table's columns after its key, statements before the snapshot, and statements after it.
+        List<String[]> cases = """
+   , a int | SELECT | ALTER TABLE @ ADD b int8; UPDATE @ SET b = 100; ALTER TABLE @ DROP a; ALTER TABLE @ RENAME b TO a
+   , a int, b int | SELECT | ALTER TABLE @ RENAME a TO x; ALTER TABLE @ RENAME b TO a; ALTER TABLE @ RENAME x TO b
+   , a int, c text, b int | SELECT | ALTER TABLE @ DROP a; ALTER TABLE @ RENAME b TO a
+   , a int, b int8 | SELECT | ALTER TABLE @ DROP a; ALTER TABLE @ RENAME b TO a
+   , a int | SELECT | ALTER TABLE @ RENAME a TO b; ALTER TABLE @ ADD a int
+   , a int, t timestamp | SELECT | ALTER TABLE @ ALTER t TYPE timestamp(4)
+   , a int, t timestamptz | SELECT | ALTER TABLE @ ALTER t TYPE timestamptz(0)
+   , a int, v int[] | SELECT | UPDATE @ SET v = '{{1},{2}}'
+   , a int, v text[] | SELECT | UPDATE @ SET v = '{{a},{b}}'
+   DEFERRABLE, a int | ALTER TABLE @ REPLICA IDENTITY FULL | UPDATE @ SET id = id + 1
+   , a int NOT NULL UNIQUE | ALTER TABLE @ REPLICA IDENTITY USING INDEX @_a_key | DELETE FROM @ WHERE id = 1
+   , a int NOT NULL UNIQUE | ALTER TABLE @ REPLICA IDENTITY USING INDEX @_a_key | UPDATE @ SET id = 5 WHERE id = 1
+   """.lines().map(line -> line.split(" \\| ", -1)).toList();
+        try (TestPostgres postgres = new TestPostgres()) {
+            PostgresShard shard = createShard(postgres);
+            for (int index = 0; index < cases.size(); index++) {
+                shard.execute("CREATE TABLE @ (id int PRIMARY KEY %s); INSERT INTO @ VALUES (0, 10), (1, 11); %s"
+                        .formatted(cases.get(index)[0], cases.get(index)[1])
+                        .replace("@", "t" + index));
+            }
+            shard.execute("""
+    CREATE TABLE a_b (id int PRIMARY KEY, n numeric(5,2) NOT NULL, t timestamptz NOT NULL, u uuid NOT NULL, j jsonb NOT NULL, s text NOT NULL DEFAULT 'x');
+    INSERT INTO a_b SELECT generate_series(0, 2), 1, now(), gen_random_uuid(), '1';
+    CREATE TABLE "a b" (LIKE a_b INCLUDING ALL); INSERT INTO "a b" TABLE a_b""");
+            kafka.restartWorker();
+            cluster.execute(formatCreateSource(shard));
+            assertEqualAfterLoad(shard, "SELECT id FROM a_b");
+            for (int index = 0; index < cases.size(); index++) {
+                String query = "SELECT id, a FROM t" + index;
+                shard.execute("UPDATE t" + index + " SET a = a");
+                assertThat(queryMirror(query)).containsExactlyInAnyOrder("0|10", "1|11");
+                shard.execute(
+                        (cases.get(index)[2] + "; INSERT INTO @ (id, a) VALUES (9, 9)").replace("@", "t" + index));
+                assertThatThrownBy(() -> queryMirror(query), "%s", cases.get(index)[2])
+                        .hasFieldOrPropertyWithValue("SQLState", "55000");
+            }
+            shard.execute("SELECT pg_logical_emit_message(false, 'app', 'x')", """
+    DELETE FROM "a b" WHERE id = 1; SELECT pg_logical_emit_message(true, 'app', 'x'); DELETE FROM a_b WHERE id = 0""");
+            assertThat(queryMirror("SELECT id FROM a_b")).containsExactlyInAnyOrder("1", "2");
+            assertThat(queryMirror("SELECT id FROM \"a b\"")).containsExactlyInAnyOrder("0", "2");
+            cluster.execute("DROP SOURCE " + shard.name());
+        }
+    }
+
+    @Test
     void unknownValuesFailUntilTheNextSnapshot() throws Exception {
         try (TestPostgres postgres = new TestPostgres()) {
             PostgresShard shard = createShard(postgres);

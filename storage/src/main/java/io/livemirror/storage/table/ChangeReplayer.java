@@ -192,6 +192,7 @@ final class ChangeReplayer {
         private void applyChange(int changeIndex, int rowOffset, int oldKeyProbeIndex) {
             long timestamp = timestamps[changes.transactionIndexes()[changeIndex]];
             byte operation = changes.operations()[changeIndex];
+            int previousAnomalyCount = anomalyCount;
             if (operation == Operation.DELETE) {
 
                 boolean isExpected = deleteKey(oldKeyProbeIndex, timestamp)
@@ -202,6 +203,11 @@ final class ChangeReplayer {
                 applyKeyUpdate(oldKeyProbeIndex, rowOffset, timestamp);
             } else {
                 applyUpsert(operation == Operation.UPDATE, rowOffset, timestamp);
+            }
+            if (anomalyCount > previousAnomalyCount
+                    && context.failsOnAnomalies()
+                    && !table.getCurrentEpoch().loading()) {
+                table.changeState(timestamp, false, true);
             }
         }
 

@@ -24,4 +24,5 @@ public record SourceContext(
         AtomicBoolean hasFeatureLevel2,
         AtomicBoolean hasFeatureLevel3,
         CheckpointAttachments attachments,
-        boolean repeatsChangesInLoads) {}
+        boolean repeatsChangesInLoads,
+        boolean failsOnAnomalies) {}

@@ -406,4 +406,10 @@ final class Replayer implements StoreListener {
         SourceDefinition source = environment.catalogs().get().sources().get(sourceId);
         return source != null && source.origin() != null && source.origin().repeatsChangesInLoads();
     }
+
+    @Override
+    public boolean failsOnAnomalies() {
+        SourceDefinition source = environment.catalogs().get().sources().get(sourceId);
+        return source != null && source.origin() != null && source.origin().failsOnAnomalies();
+    }
 }
