@@ -68,6 +68,8 @@ public final class BufferPool {
     /** After this many attempts, the index exceeds the capacity, which the caller's own pinned block may be filling. */
     private static final int MAX_INDEX_ATTEMPT_COUNT = 20;
 
+    private static final int RECORD_CACHE_DIVISOR = 16;
+    private static final long MAX_RECORD_CACHE_BYTES = 256 << 20;
     private static final int MAX_SCORE = Integer.MAX_VALUE;
     private static final long ALLOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -76,6 +78,7 @@ public final class BufferPool {
     private final LongSupplier nanoClock;
     private final long originNanos;
     private final SegmentQueues queues;
+    private final RecordCache recordCache;
     private final Map<Region, RegionState> states = new EnumMap<>(Region.class);
     private final LongAdder loadedBytes = new LongAdder();
     private final AtomicLong refusedBytes = new AtomicLong();
@@ -158,7 +161,12 @@ public final class BufferPool {
             boolean isStriped = region != Region.INDEX && segmentBytes >= MIN_STRIPED_SEGMENT_BYTES;
             states.put(region, new RegionState(isStriped ? COLUMN_APPENDER_COUNT : 1));
         }
+        recordCache = new RecordCache(this, Math.min(maxBytes / RECORD_CACHE_DIVISOR, MAX_RECORD_CACHE_BYTES));
         updateTime();
+    }
+
+    public RecordCache getRecordCache() {
+        return recordCache;
     }
 
     /** Reads the clock, which is too slow to read for each access. */

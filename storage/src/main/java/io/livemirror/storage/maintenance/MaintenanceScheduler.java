@@ -304,6 +304,7 @@ public final class MaintenanceScheduler {
         long horizon = Math.max(source.snapshots().getHorizon(), Long.MIN_VALUE + MAX_RETENTION_MICROS);
         changes.expireRequests(
                 nowNanos, horizon - (isScanExpensive ? MAX_RETENTION_MICROS : bufferMicros), horizon - bufferMicros);
+        changes.updateReaderLag(horizon);
     }
 
     private void startHistorySpill(long nowNanos) {

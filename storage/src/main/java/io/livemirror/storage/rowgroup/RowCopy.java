@@ -3,6 +3,7 @@ package io.livemirror.storage.rowgroup;
 import io.livemirror.core.buffer.BufferAllocation;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
+import io.livemirror.core.buffer.RecordCache;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.core.file.RecordLayout;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class RowCopy implements AutoCloseable {
     private static final ThreadLocal<MemorySegment> PAGE_BUFFERS =
             ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(RecordLayout.PAGE_BYTES));
 
+    private static final AtomicLong NEXT_ID = new AtomicLong(1);
+
+    private final long id = NEXT_ID.getAndIncrement();
     private final Supplier<@Nullable RecordLayout> layoutFactory;
     private final ReadableFile file;
     private final RowCopyFiles files;
@@ -69,22 +74,27 @@ public final class RowCopy implements AutoCloseable {
         return isDamaged;
     }
 
-    /** Adds the reads of the ascending {@code rowIndexes} to {@code batch}. The result is usable once those have run. */
-    public @Nullable Records requestRecords(int[] rowIndexes, ReadBatch batch) {
+    /**
+     * Adds the reads of the ascending {@code rowIndexes} to {@code batch}. The result is usable once those have run.
+     *
+     * @param cachesRecords whether the pool should keep each record that is read from the disk
+     */
+    public @Nullable Records requestRecords(int[] rowIndexes, boolean cachesRecords, ReadBatch batch) {
         Pages pages = findPages();
         if (pages == null) {
             isDamaged = true;
             return null;
         }
         RecordLayout layout = pages.layout;
-        Records records = new Records(layout, rowIndexes);
+        Records records = new Records(
+                layout, rowIndexes, cachesRecords && layout.getRecordBytes() <= RecordCache.MAX_RECORD_BYTES);
         for (int index = 0; index < rowIndexes.length; ) {
             int from = index++;
             long position = layout.getPagePosition(rowIndexes[from]);
             while (index < rowIndexes.length && layout.getPagePosition(rowIndexes[index]) == position) {
                 index++;
             }
-            if (!tryCopyFromPool(pages, position, records, from, index)) {
+            if (!tryCopyFromPool(pages, position, records, from, index) && !records.tryCopyFromCache(from, index)) {
                 requestPage(pages, position, records, from, index, batch);
             }
         }
@@ -106,9 +116,11 @@ public final class RowCopy implements AutoCloseable {
         private final RecordLayout recordLayout;
         private final int[] rowIndexes;
         private final byte[] bytes;
+        private final boolean cachesRecords;
         private int copiedCount;
 
-        private Records(RecordLayout recordLayout, int[] rowIndexes) {
+        private Records(RecordLayout recordLayout, int[] rowIndexes, boolean cachesRecords) {
+            this.cachesRecords = cachesRecords;
             this.recordLayout = recordLayout;
             this.rowIndexes = rowIndexes;
             bytes = new byte[rowIndexes.length * recordLayout.getRecordBytes() + Long.BYTES];
@@ -126,6 +138,32 @@ public final class RowCopy implements AutoCloseable {
                         recordBytes);
             }
             copiedCount += to - from;
+        }
+
+        private boolean tryCopyFromCache(int from, int to) {
+            RecordCache cache = recordLayout.getPool().getRecordCache();
+            int recordBytes = recordLayout.getRecordBytes();
+            for (int index = from; index < to; index++) {
+                if (!cache.tryReadRecord(getCacheKey(index), bytes, index * recordBytes, recordBytes)) {
+                    return false;
+                }
+            }
+            copiedCount += to - from;
+            return true;
+        }
+
+        private void addToCache(int from, int to) {
+            int recordBytes = recordLayout.getRecordBytes();
+            for (int index = from; index < to; index++) {
+                recordLayout
+                        .getPool()
+                        .getRecordCache()
+                        .addRecord(getCacheKey(index), bytes, index * recordBytes, recordBytes);
+            }
+        }
+
+        private long getCacheKey(int index) {
+            return id << Integer.SIZE | rowIndexes[index];
         }
 
         /** Returns a view of {@code reader} that gathers the rows from these records. It need not be closed. */
@@ -158,24 +196,33 @@ public final class RowCopy implements AutoCloseable {
     }
 
     private void requestPage(Pages pages, long position, Records records, int from, int to, ReadBatch batch) {
-        Consumer<MemorySegment> consumer = page -> {
-            if (pages.layout.isPageValid(position, page)) {
-                records.copyFromPage(page, from, to);
-                offerToPool(pages, getPageIndex(position), page);
-            }
-        };
+
         LocalRange range = file.findUncachedRange(position, position + RecordLayout.PAGE_BYTES);
         if (range != null) {
-            batch.addRead(range, consumer);
+            batch.addRead(range, page -> {
+                if (tryAcceptPage(pages, position, page, records, from, to) && records.cachesRecords) {
+                    records.addToCache(from, to);
+                }
+            });
             return;
         }
         try {
             MemorySegment page = PAGE_BUFFERS.get();
             file.readBytes(position, page);
-            consumer.accept(page);
+            tryAcceptPage(pages, position, page, records, from, to);
         } catch (IOException _) {
             isDamaged = true;
         }
+    }
+
+    private static boolean tryAcceptPage(
+            Pages pages, long position, MemorySegment page, Records records, int from, int to) {
+        boolean isValid = pages.layout.isPageValid(position, page);
+        if (isValid) {
+            records.copyFromPage(page, from, to);
+            offerToPool(pages, getPageIndex(position), page);
+        }
+        return isValid;
     }
 
     private static void offerToPool(Pages pages, int pageIndex, MemorySegment page) {

@@ -200,7 +200,7 @@ final class PinnedHistory implements TableHistory {
         return newest == null ? null : opener.apply(newest);
     }
 
-    private static @Nullable GroupRows tryOpenRows(RowGroup group, long[] rowIds, int position, ReadBatch reads) {
+    private @Nullable GroupRows tryOpenRows(RowGroup group, long[] rowIds, int position, ReadBatch reads) {
         // The open reader also keeps the row ids readable.
         RowGroupReader reader = group.tryOpenData();
         if (reader == null) {
@@ -211,7 +211,13 @@ final class PinnedHistory implements TableHistory {
             int[] rowIndexes = findRowIndexes(group, rowIds, position);
             RowCopy copy = findRowCopy(group);
             if (rowIndexes.length > 0) {
-                rows = new GroupRows(reader, rowIndexes, copy == null ? null : copy.requestRecords(rowIndexes, reads));
+                rows = new GroupRows(
+                        reader,
+                        rowIndexes,
+                        copy == null
+                                ? null
+                                : copy.requestRecords(
+                                        rowIndexes, table.changes().hasLaggingReader(), reads));
             }
             return rows;
         } finally {

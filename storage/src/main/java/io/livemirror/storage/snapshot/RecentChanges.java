@@ -26,6 +26,7 @@ public final class RecentChanges {
     /** A scan of a table that is not in memory takes far longer, and so does the wait behind other scans. */
     private static final long COLD_DELETION_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final long MIN_READER_LAG_MICROS = TimeUnit.SECONDS.toMicros(2);
     private static final long MIN_LARGE_TABLE_ROW_COUNT = 1 << 24;
     private static final int MAX_REPLACED_GROUP_COUNT = 256;
 
@@ -37,6 +38,7 @@ public final class RecentChanges {
     private final RowCopyDemand rowCopyDemand = new RowCopyDemand();
     private final Lock addressLock = new ReentrantLock();
     private volatile long storedRowCount;
+    private volatile boolean hasLaggingReader;
     private long minRetainedTimestamp = Long.MIN_VALUE;
 
     private static final class Request {
@@ -116,6 +118,15 @@ public final class RecentChanges {
             timestamp = Math.min(timestamp, request.timestamp);
         }
         return Math.max(timestamp, minRetainedTimestamp);
+    }
+
+    public void updateReaderLag(long horizon) {
+        hasLaggingReader = getRetainedTimestamp() < horizon - MIN_READER_LAG_MICROS;
+    }
+
+    /** Returns whether a reader is so far behind that it will read the rows again which others are reading now. */
+    boolean hasLaggingReader() {
+        return hasLaggingReader;
     }
 
     public boolean hasReplacedGroups() {

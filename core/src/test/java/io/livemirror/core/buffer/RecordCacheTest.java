@@ -1,0 +1,53 @@
+package io.livemirror.core.buffer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RecordCacheTest {
+    private final BufferPool pool = new BufferPool(1 << 20, () -> 1 << 20);
+    private final RecordCache cache = pool.getRecordCache();
+
+    @Test
+    void keepsRecordsUntilThePoolEvictsThem() {
+        LongStream.rangeClosed(1, 500).forEach(this::addRecord);
+        assertThat(LongStream.rangeClosed(1, 1000).filter(this::hasCorrectRecord))
+                .hasSize(500);
+        pool.evictAllBuffers();
+        assertThat(pool.getUsedBytes()).isZero();
+        addRecord(2000);
+        assertThat(LongStream.rangeClosed(1, 1000).filter(this::hasCorrectRecord))
+                .isEmpty();
+    }
+
+    @Test
+    void neverReturnsAnotherRecordWhileThreadsOverfillIt() {
+        long hitCount = LongStream.rangeClosed(1, 100_000)
+                .parallel()
+                .filter(key -> {
+                    addRecord(key + 100);
+                    return hasCorrectRecord(key);
+                })
+                .count();
+        assertThat(hitCount).isPositive();
+    }
+
+    private void addRecord(long key) {
+        cache.addRecord(key, createRecord(key), 0, RecordCache.MAX_RECORD_BYTES);
+    }
+
+    private boolean hasCorrectRecord(long key) {
+        byte[] record = new byte[RecordCache.MAX_RECORD_BYTES];
+        boolean isPresent = cache.tryReadRecord(key, record, 0, record.length);
+        assertThat(record).isEqualTo(isPresent ? createRecord(key) : new byte[record.length]);
+        return isPresent;
+    }
+
+    private static byte[] createRecord(long key) {
+        byte[] record = new byte[RecordCache.MAX_RECORD_BYTES];
+        new Random(key).nextBytes(record);
+        return record;
+    }
+}
