@@ -41,3 +41,29 @@ Each plane now lies in one zone. The ring interleaves the zones, so a node has f
 1. Which stage holds the lag on 96 machines, whose packets cost CPU time and of which some are always slow? One machine cannot run 96 nodes at this rate.
 2. Does the loss of a zone, with 2 ms between zones, leave a gap under 100 ms?
 3. How soon are queries fresh after all nodes lose power?
+4. What do 200 sources add on 96 machines, and what rate do they hold?
+
+48 small nodes on one busy machine did not finish their preload, and gave no figure.
+
+## On 96 machines
+
+docs/benchmarks-cluster.md has the results. The run with faults used a build just after 515a62af, and the one without used 48db16c8. No old build ran on the same machines, and they
+had less steal than in the old run, so the gain cannot be divided between these changes, the faster write path and the machines.
+
+- The mean stages were: report 15.7 ms, sync 3.6, replay 2.2, network 2.0, sender 1.7 and admission 0.4. Their sum exceeds the clients' median of 21 ms, because the bound counts each hop as a round trip.
+- A member received 1,400 to 2,900 packets a second and an aggregator 3,200 to 4,500. Nodes used 0.8 to 1.7 of 4 cores with the tunnels, and a log thread at most 0.25.
+- **Not built:** reports as differences, and a tree for a query's fragments. Whole reports cost an aggregator about 11 MB/s, and a probe of 48 sources took 9 ms at the median, so neither limits the lag.
+- The faults were five kills and five pauses of 10 s, of aggregators, gateways and both replicas of the busiest source. One gap of 126 ms came 10 to 20 s after a node had resumed, for an unknown reason.
+- The store's machine filled its 50 GB around the end of both 10-minute runs. Early in one, 43% of its bytes were deleted objects. Its end state was not examined, so late deletion by the nodes is not excluded.
+
+## Zones and power, on nine machines
+
+These used b800148e, and one node had 33% steal. After the power loss, processes took 7 to 10 s from the start of the fault to their first log line, 2 to 6 s more to read their logs, and
+11 s or more to restore and catch up, while they compiled on about 3 cores each.
+
+## 200 sources on three nodes
+
+They still fail at 3.5 million changes a second: a8b630bf had a lag of 73 ms at the median and 242 at p99, at 6.3 CPU seconds per million, on saturated cores. At 400,000 a second, a node used 2.8 cores:
+queries 25%, replay 22%, the log thread 16%, the collector 11% and validation 10%. No method had 3%, and the leading ones were cache misses on a source's objects.
+
+Reports are now updated in place, and backlogs are compared at a bounded rate instead of at each event, which was quadratic in the sources. Neither gain was measured.
