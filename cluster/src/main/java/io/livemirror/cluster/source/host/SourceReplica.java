@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.host;
 
+import java.nio.file.NoSuchFileException;
 import io.livemirror.catalog.Placement;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
@@ -395,7 +396,8 @@ final class SourceReplica {
     private void updateSession() {
         if (session != null && session.getFailure() != null) {
             nextRestoreMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;
-            recordFailure(session.getFailure());
+            // A file that a later checkpoint has replaced is no error, because the next session restores that one.
+if (!(session.getFailure() instanceof NoSuchFileException) || session.findStore() != null || !session.hasSupersededCheckpoint()) { recordFailure(session.getFailure()); }
             close(() -> {});
         } else if (session != null
                 && (session.isTruncated()

@@ -199,7 +199,7 @@ public final class ReplaySession {
         String key = switch (failure) {
             case UnreadableFileException error -> error.getFileName();
             case NoSuchFileException error
-            when Objects.equals(restoredName, committed.findCheckpointName()) -> error.getFile();
+            when !hasSupersededCheckpoint() -> error.getFile();
             case null, default -> null;
         };
         if (key != null) {
@@ -209,7 +209,9 @@ public final class ReplaySession {
         return store == null ? List.of() : store.listDamagedObjects();
     }
 
-    /** Returns the store once it has been restored, or else null. */
+    public boolean hasSupersededCheckpoint() { return !Objects.equals(restoredName, committed.findCheckpointName()); }
+
+/** Returns the store once it has been restored, or else null. */
     public @Nullable SourceStore findStore() {
         return store;
     }
