@@ -5,7 +5,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import java.util.Map;
 
-/** The answer to the health checks. A node that is warm is also ready. */
+/** The answer to the health checks.  */
 public record NodeHealth(boolean ready, boolean warm) {
     public static final NodeHealth NOT_READY = new NodeHealth(false, false);
 

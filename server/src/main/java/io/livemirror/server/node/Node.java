@@ -109,6 +109,7 @@ final class Node {
     private final Deque<AutoCloseable> services = new ArrayDeque<>();
 
     private volatile boolean acceptsSql;
+    private volatile boolean hasWarmedUp;
     private @Nullable NodeShutdown shutdown;
 
     private Node(NodeConfig config) {
@@ -235,6 +236,9 @@ final class Node {
                 Clock.SYSTEM,
                 security != null)));
         Warmup warmup = Warmup.start(catalogs.getCatalog(), sql);
+        if (!config.node().gatewayOnly()) {
+            new FlushWarmup(host, catalogs::getCatalog).startThread();
+        }
         Supplier<LoadReport> loadReports = () -> host.callNode(LoadReport::collect);
         addService(Balancer.start(catalogs, transport, loadReports));
         PlannedRestarts restarts = new PlannedRestarts(catalogs, peerCalls, loadReports);
@@ -385,10 +389,16 @@ final class Node {
                         authenticator, () -> checkHealth(catalogs, host), metrics::scrape, sql, administration)));
     }
 
+    /** A node stays warm while it receives replicas, because a move could otherwise take all nodes out of a load balancer. */
     private NodeHealth checkHealth(CatalogService catalogs, SourceHost host) {
-        return acceptsSql && hasAllReplicas(catalogs, host)
-                ? new NodeHealth(true, host.isWarm())
-                : NodeHealth.NOT_READY;
+        if (!acceptsSql) {
+            return NodeHealth.NOT_READY;
+        }
+        boolean isReady = hasAllReplicas(catalogs, host);
+        if (isReady && !hasWarmedUp && host.isWarm()) {
+            hasWarmedUp = true;
+        }
+        return new NodeHealth(isReady, hasWarmedUp);
     }
 
     /** A rolling restart stops the next node once this is true, so it also waits for replicas that have yet to be placed. */

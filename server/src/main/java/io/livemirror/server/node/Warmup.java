@@ -39,7 +39,7 @@ final class Warmup {
     private static final int KERNEL_TIMEOUT_SECONDS = 10;
 
     private static final Duration REPETITION_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration REPETITION_INTERVAL = Duration.ofMillis(20);
+    private static final Duration REPETITION_INTERVAL = Duration.ofMillis(50);
 
     private final Catalog catalog;
     private final SqlService sql;

@@ -263,6 +263,10 @@ public final class SourceNode implements IngestService, ServingStores {
                         .anyMatch(replica -> replica.getIngest().hasSender());
     }
 
+    public boolean isCodeWarm() {
+        return warmUp.isCodeWarm();
+    }
+
     public boolean isWarm() {
         return replicas.values().stream().allMatch(SourceReplica::isWarm);
     }

@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.host;
 
-import java.nio.file.NoSuchFileException;
 import io.livemirror.catalog.Placement;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
@@ -25,6 +24,7 @@ import io.livemirror.log.raft.TargetMembership;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -397,7 +397,11 @@ final class SourceReplica {
         if (session != null && session.getFailure() != null) {
             nextRestoreMicros = node.getClock().getMicros() + RESTORE_RETRY_MICROS;
             // A file that a later checkpoint has replaced is no error, because the next session restores that one.
-if (!(session.getFailure() instanceof NoSuchFileException) || session.findStore() != null || !session.hasSupersededCheckpoint()) { recordFailure(session.getFailure()); }
+            if (!(session.getFailure() instanceof NoSuchFileException)
+                    || session.findStore() != null
+                    || !session.hasSupersededCheckpoint()) {
+                recordFailure(session.getFailure());
+            }
             close(() -> {});
         } else if (session != null
                 && (session.isTruncated()

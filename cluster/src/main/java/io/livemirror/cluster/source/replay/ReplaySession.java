@@ -198,8 +198,7 @@ public final class ReplaySession {
     public List<ObjectName> listDamagedObjects() {
         String key = switch (failure) {
             case UnreadableFileException error -> error.getFileName();
-            case NoSuchFileException error
-            when !hasSupersededCheckpoint() -> error.getFile();
+            case NoSuchFileException error when !hasSupersededCheckpoint() -> error.getFile();
             case null, default -> null;
         };
         if (key != null) {
@@ -209,9 +208,11 @@ public final class ReplaySession {
         return store == null ? List.of() : store.listDamagedObjects();
     }
 
-    public boolean hasSupersededCheckpoint() { return !Objects.equals(restoredName, committed.findCheckpointName()); }
+    public boolean hasSupersededCheckpoint() {
+        return !Objects.equals(restoredName, committed.findCheckpointName());
+    }
 
-/** Returns the store once it has been restored, or else null. */
+    /** Returns the store once it has been restored, or else null. */
     public @Nullable SourceStore findStore() {
         return store;
     }

@@ -1,7 +1,8 @@
 package io.livemirror.cluster.source.host;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class WarmUpMonitorTest {
     private static final long STEP_MICROS = 250_000;

@@ -1,27 +1,28 @@
 package io.livemirror.cluster.source.simulation;
 
-import java.util.stream.LongStream;
-import io.livemirror.cluster.source.host.WarmUpWork;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.livemirror.cluster.source.ReplicaStatus;
-import java.util.stream.Stream;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.livemirror.cluster.placement.PlannedRestarts;
-import io.livemirror.cluster.placement.RestartProgress;
-import java.util.Set;
-import io.livemirror.catalog.PlacementLoads;
-import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.Test;
-import io.livemirror.cluster.placement.ReplicaShortage;
-import java.util.Map;
-import io.livemirror.cluster.source.SourceWatermark;
-import io.livemirror.cluster.placement.LoadReport;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.livemirror.catalog.PlacementLoads;
+import io.livemirror.cluster.placement.LoadReport;
+import io.livemirror.cluster.placement.PlannedRestarts;
+import io.livemirror.cluster.placement.ReplicaShortage;
+import io.livemirror.cluster.placement.RestartProgress;
+import io.livemirror.cluster.source.ReplicaStatus;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.cluster.source.host.WarmUpWork;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Planned restarts with the production balancer, and the warm state that they wait for. */
 class PlannedRestartTest {
@@ -42,10 +43,12 @@ class PlannedRestartTest {
         List<Set<?>> originalRoles = listRoles();
         for (SimulatedNode node : cluster.nodes) {
             requestRestart(node);
-            waitWithFullService("the restart is prepared", () -> computeProgress(node).isFinished());
+            waitWithFullService(
+                    "the restart is prepared", () -> computeProgress(node).isFinished());
             assertThat(computeProgress(node).reducedSourceCount()).isEqualTo(nodeCount == 3 ? 3 : 0);
             node.kill();
-            cluster.senders.forEach(sender -> assertThat(cluster.findLeader(sender.sourceId)).isNotNull());
+            cluster.senders.forEach(
+                    sender -> assertThat(cluster.findLeader(sender.sourceId)).isNotNull());
             checkFullService();
             cluster.scheduler.runFor(5 * Scheduler.SECOND);
             startNode(node);
@@ -87,10 +90,15 @@ class PlannedRestartTest {
         startCluster(1, 3, 1);
         cluster.getNode(2).kill();
         requestRestart(cluster.getNode(3));
-        assertThat(cluster.scheduler.runUntil(() -> computeProgress(cluster.getNode(3)).isFinished(), 20 * Scheduler.SECOND)).isFalse();
-        assertThatThrownBy(() -> requestRestart(cluster.getNode(1))).hasMessageContaining("cannot stop without a pause");
+        assertThat(cluster.scheduler.runUntil(
+                        () -> computeProgress(cluster.getNode(3)).isFinished(), 20 * Scheduler.SECOND))
+                .isFalse();
+        assertThatThrownBy(() -> requestRestart(cluster.getNode(1)))
+                .hasMessageContaining("cannot stop without a pause");
         startNode(cluster.getNode(2));
-        cluster.waitUntil("the restart is prepared", () -> computeProgress(cluster.getNode(3)).isFinished());
+        cluster.waitUntil(
+                "the restart is prepared",
+                () -> computeProgress(cluster.getNode(3)).isFinished());
     }
 
     @Test
@@ -102,9 +110,15 @@ class PlannedRestartTest {
         cluster.scheduler.runFor(2 * Scheduler.SECOND);
         startNode(node);
         node.process.sourceNode.setWarmUpMeter(() -> new WarmUpWork(0, 0, 0, false, true));
-        assertThat(cluster.scheduler.runUntil(() -> node.equals(cluster.findLeader(sourceId)), TIMEOUT_NANOS)).isFalse();
+        assertThat(cluster.scheduler.runUntil(() -> node.equals(cluster.findLeader(sourceId)), TIMEOUT_NANOS))
+                .isFalse();
         assertThat(node.isReady()).isTrue();
-        assertThat(cluster.getNode(3).process.sourceNode.getWatermarks().getCurrentView().listReplicas(sourceId))
+        assertThat(cluster.getNode(3)
+                        .process
+                        .sourceNode
+                        .getWatermarks()
+                        .getCurrentView()
+                        .listReplicas(sourceId))
                 .filteredOn(SourceWatermark.Replica::isWarming)
                 .extracting(SourceWatermark.Replica::nodeId)
                 .containsExactly(node.id);
@@ -127,14 +141,17 @@ class PlannedRestartTest {
     }
 
     private void startNode(SimulatedNode node) {
-        cluster.updateCatalog(editor -> editor.putNode(editor.getCatalog().nodes().get(node.id).withRestarting(false)));
+        cluster.updateCatalog(editor ->
+                editor.putNode(editor.getCatalog().nodes().get(node.id).withRestarting(false)));
         node.start();
     }
 
     private Map<Integer, LoadReport> collectReports() {
         return cluster.nodes.stream()
                 .filter(node -> node.process != null)
-                .collect(Collectors.toMap(node -> node.id, node -> new LoadReport(List.of(), node.process.sourceNode.getReplicaStatuses())));
+                .collect(Collectors.toMap(
+                        node -> node.id,
+                        node -> new LoadReport(List.of(), node.process.sourceNode.getReplicaStatuses())));
     }
 
     private RestartProgress computeProgress(SimulatedNode node) {
@@ -142,16 +159,20 @@ class PlannedRestartTest {
     }
 
     private boolean isWarm(SimulatedNode node) {
-        return node.isReady() && node.process.sourceNode.isWarm() && !ReplicaShortage.needsNode(node.process.catalogs.getCatalog(), node.id);
+        return node.isReady()
+                && node.process.sourceNode.isWarm()
+                && !ReplicaShortage.needsNode(node.process.catalogs.getCatalog(), node.id);
     }
 
     private boolean hasReturned() {
-        return cluster.getCatalog().sources().values().stream().allMatch(source -> source.placement().original() == null);
+        return cluster.getCatalog().sources().values().stream()
+                .allMatch(source -> source.placement().original() == null);
     }
 
     private List<Set<?>> listRoles() {
         return cluster.getCatalog().sources().values().stream()
-                .<Set<?>>flatMap(source -> Stream.of(PlacementLoads.Role.values()).map(role -> Set.copyOf(role.getNodeIds(source.placement()))))
+                .<Set<?>>flatMap(source -> Stream.of(PlacementLoads.Role.values())
+                        .map(role -> Set.copyOf(role.getNodeIds(source.placement()))))
                 .toList();
     }
 
@@ -163,10 +184,22 @@ class PlannedRestartTest {
     }
 
     private void checkFullService() {
-        List<ReplicaStatus> replicas = collectReports().values().stream().flatMap(report -> report.replicas().stream()).toList();
+        List<ReplicaStatus> replicas = collectReports().values().stream()
+                .flatMap(report -> report.replicas().stream())
+                .toList();
         for (SimulatedSender sender : cluster.senders) {
-            assertThat(replicas.stream().filter(replica -> replica.sourceId() == sender.sourceId && replica.serving() && !replica.warming()).count()).isGreaterThanOrEqualTo(2);
-            assertThat(cluster.nodes.stream().filter(node -> node.findGroup(sender.sourceId) != null && node.findGroup(sender.sourceId).getLog().getVoterIds().contains(node.id)).count())
+            assertThat(replicas.stream()
+                            .filter(replica ->
+                                    replica.sourceId() == sender.sourceId && replica.serving() && !replica.warming())
+                            .count())
+                    .isGreaterThanOrEqualTo(2);
+            assertThat(cluster.nodes.stream()
+                            .filter(node -> node.findGroup(sender.sourceId) != null
+                                    && node.findGroup(sender.sourceId)
+                                            .getLog()
+                                            .getVoterIds()
+                                            .contains(node.id))
+                            .count())
                     .isGreaterThanOrEqualTo(Math.min(3, cluster.nodes.size() - 1));
         }
     }
