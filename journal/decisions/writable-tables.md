@@ -42,3 +42,16 @@ Creating, renaming or dropping a table is DDL, after which each connector reconc
 - A node that was two versions behind listed all of `catalog/`, which was harmless while only DDL made versions. It now searches forward.
 - `REFRESH` first required ownership. The comparison with PostgreSQL 18 showed that `GRANT ALL` includes `MAINTAIN`.
 - `MERGE` as one outer join would make `INSERT (id) VALUES (id)` ambiguous, which modeling tools send. It is a union of one branch per kind of match.
+- pandas had been tried only by hand, and never on a table with an index. SQLAlchemy failed to reflect one, because `pg_index.indoption` was an array. `ClientCompatibilityTest` now uploads with pandas and psql.
+
+## Fingerprints of a large join
+
+`CREATE TABLE AS` of 100 million rows of 5 columns from a join, on three `3g` nodes and four shared cores:
+
+| Fingerprints | Time | Their share of the gateway's CPU time |
+| --- | --- | --- |
+| SHA-256 of boxed values, partitioned under a lock | 68.7 s, 54.5 s | 47%, 53% |
+| Two seeded 64-bit hashes by column, partitioned only after a failure | 25.4 s | 11% |
+
+Spilling the rows themselves would need no hash, but several times the disk. Restarting a whole write instead would also save the first gigabyte's spill; it was not built.
+Training symbols for each file takes a sixth of the gateway's time. Sharing them was rejected, because `VACUUM FULL` would then have to rewrite every file.
