@@ -107,6 +107,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A row policy is a hidden view, bound below a barrier](decisions/row-policies.md)
 - [VACUUM FULL replaces every older object, and checks the result](decisions/erasure.md)
 - [Full-size runs during the work on 0.5.0](decisions/runs-of-0.5.0.md)
+- [Runs on six machines during the work on 0.5.0](decisions/cluster-runs-0.5.0.md)
 - [One runtime for all connectors](decisions/connector-runtime.md)
 - [The MySQL connector](decisions/mysql-connector.md)
 - [The Kafka connector](decisions/kafka-connector.md)
