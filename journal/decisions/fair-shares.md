@@ -27,9 +27,22 @@ One `1280m` node on 4 cores of a busy machine, 8 runs each, beside the 40 joins.
 | A role's extra permits no longer count against the total, which had cost 2.1 s; only real output delays a preemption | 0.6 to 1.0 | 0.3 to 4.4 |
 | Only the oldest query becomes immune; all victims at once | 0.46 to 0.75 | 0.3 to 1.2 |
 
-**`json_agg` misses the goal of three times,** at about four: it needs a third of the budget, so it waits for a preemption at each doubling. No run failed.
+**`json_agg` misses the goal of three times,** at about four: it needs a third of the budget, so it probably waits for several preemptions. No run failed.
 
 ## Idle cursors
 
 With 600 open cursors, each round of maintenance copied and sorted all pins several times. That was about 3 of replay's 10.7 CPU seconds in a profile of one node with
 32 sources at 300,000 changes/s. `RegisteredPins` keeps their capture until one changes.
+The same profile then had 1.4 of 7.9 s, on a quieter machine. That run met the limits of lag and dashboards, but its rewrite backlog grew.
+
+## Full-size runs
+
+`bench --rate 3500000 --duration 60s --memory 16g --scenario NAME` on 32 cores, once each. **All fail.** The second column also has other work of 0.5.0, and the scans' runs waited about 2 minutes for the host.
+
+| Scenario | Before: lag p50 / p99 (ms), refusals | At 48db16c8 |
+| --- | --- | --- |
+| `concurrent-scans` | 29 / 87, 209; some scans over 30 s | 26 / 56, 49; every scan completes |
+| The same with `--clients 600` | 24 / 74, 100; analysts' median 40 s | Not run |
+| `open-cursors` | 28 / 208, 615; rewrites stop | 36 / 194, 1,017; rewrites stop, and 28 bytes per change are spilled |
+
+On three small nodes, weights of 100 and 10 gave 46 and 4 answers in 25 s. Six sleeps of 1 s over three gateways took 3.1 s with a limit of two.

@@ -22,4 +22,5 @@ Segments cost more requests, so a scan uses them only beside another one.
 
 - Admission runs two or three of one role's long scans at a time, which bounds their sharing.
 - A scan that streams rows keeps its order, because failover resumes it by row count. Scans on workers and of writable tables do not take part.
+- The scans must alternate evenly. With random turns of whole morsels, the four scans of `SharedScanOrderTest` read the table 2.03 times.
 - Downloads were already shared, through the object cache.

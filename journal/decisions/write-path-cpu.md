@@ -70,6 +70,7 @@ other values are random. Unchanged text of updated rows is an estimated 35 of th
 | `-XX:ZAllocationSpikeTolerance=1` | An overloaded node collects without a pause, and the guess was that the heuristic starts too early. The collector's share was 7.0% against 5.6%: its cycles are long because its threads wait for cores. |
 | `sync_file_range` in place of each chunk's `fdatasync` | A script's synchronous writes beside either had a p90 of 1.0 ms |
 | A limit of 33% dead rows instead of 28.5% | It saves 9 bytes per diverse change, but every scan and the object store pay for the rows. |
+| Probing one large source's runs off its replay thread | At 1.4 million changes/s on one node with 4 cores, probes were 40% of replay, but forks already ran nearly half of all replay, and the serial part was busy 38% of the time. The sender's stage was 27 of 42 ms of lag. |
 | Validation on only two members | A Close can include a batch that only one member accepted. |
 | Trusting a key's 64-bit hash, which would save a seventh of diverse replay | At a million lookups a second among a million keys, a wrong row would be replaced about twice a year. |
 | `-XX:+UseTransparentHugePages`, or the JVM's default inlining | Within 2% by the ratio above |
