@@ -71,6 +71,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Corrupt objects, lost logs and stalled sources](decisions/recovery.md)
 - [Regular expressions](decisions/regular-expressions.md)
 - [Rejoins, slow leaders and silent leaders](decisions/rejoin.md)
+- [Planned restarts and the warm state](decisions/planned-restarts.md)
 - [The cost of replay](decisions/replay-cost.md)
 - [A second pass over the write path](decisions/write-path-cpu.md)
 - [The replicated log](decisions/replicated-log.md)
