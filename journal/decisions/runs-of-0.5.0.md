@@ -118,3 +118,40 @@ goal of 15 ms. With `--sources 200`, a single run failed with a p99 lag of 106 m
 | newest_events | 15,211 | 2.7 | 81,074 |
 | newest_joined | 7,484 | 4.9 | 51,112 |
 | time_range | 17,999 | 2.1 | 60,085 |
+
+## With fair shares, scan workers and planned restarts
+
+Each row is one run of `bench` with `16g`, unless it names another size. No answer was wrong.
+
+| Commit | Options | Seconds | Wait | Passed | Lag p50, p99 (ms) | CPU s per million | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ff641541 | 3.5 M | 60 | 25 | Yes | 20, 36 | 3.97 | A branch that corrects standby caches less often |
+| a8b630bf | 3.5 M, `--no-queries` | 60 | 1 | Yes | 19, 26 | 2.33 | Cores: replay 4.2, ingest 1.0, log 0.9, storage 0.7, probes 0.6 |
+| 37024d19 | 3.5 M, hot-rows | 60 | 1 | Yes | 19, 34 | 3.91 | |
+| 00a5c735 | 5 M | 60 | 2 | No | 27, 67 | 3.78 | Keeps up. The sync stage takes 13.5 ms. |
+| 37024d19 | 3.5 M, 200 sources | 60 | 10 | No | 82, 295 | 6.29 | 3,022 rewrites a minute |
+| a8b630bf | The same, with aligned ticks | 60 | 18 | No | 73, 243 | 6.28 | The nodes' 24 cores are nearly all busy. |
+| 00a5c735 | 3.5 M, concurrent-scans | 60 | 129 | No | 29, 87 | 5.88 | Some scans took over 30 s. |
+| 48db16c8 | The same, with fair shares | 60 | 121 | No | 26, 56 | 5.84 | Every scan completed; p99 22 s |
+| 37024d19 | 3.5 M, concurrent-scans, 600 clients | 60 | 6 | No | 24, 74 | 6.15 | The median scan took 40 s. |
+| 00a5c735 | 3.5 M, open-cursors | 60 | 7 | No | 28, 208 | 5.66 | Rewrites stop, and their backlog grows. |
+| 48db16c8 | The same | 60 | 17 | No | 36, 194 | 5.83 | It also spills 28 bytes per change. |
+| 48db16c8 | 1.8 M, 4g | 60 | 20 | No | 44, infinite | 12.3 | The pool loads 676 bytes per change, 40 are spilled, and the collector uses 4.6 cores. |
+| 48db16c8 | 1.8 M, scan-scaling, 4 workers, 12g | 150 | 9 | No | 23, 92 | 8.41 | 13.7 scans/s, against 4.58 on one worker. A worker's core does 0.73 of a replica's work. |
+| 48db16c8 | 73,000, scan-scaling, 1 source, 100 M rows, 12g | 60 | 1 | Yes | 7, 12 | | Stripes give 0.93 times the speed, on replicas that share their cores. |
+| a8b630bf | 1.8 M, workspace | 60 | 69 | No | 22, 45 | 11.5 | Subscribers' p99 is 376 ms. `CREATE TABLE AS` takes 63 s for 103 M rows. |
+| 5026793d | The same | 60 | 2 | No | 20, 36 | 11.4 | Subscribers' p99 is 199 ms. It takes 22 to 24 s for 107 M rows. |
+| 5026793d | 1.8 M, rolling-restart, 4 nodes | 360 | 17 | No | p99 by minute: 70, 57, 49, 28, 27, 27 | | See below. |
+| 5026793d | 3.5 M, kill-all | 100 | 43 | No | | | SQL answers after 27 s. The lag was still 19 s at the end. |
+
+| p99 lag (ms) in the rolling restart | Node 1 | Node 2 | Node 3 | Node 4 |
+| --- | --- | --- | --- | --- |
+| `prepare-restart`, 9 to 13 s | 231 | 63 | 41 | 37 |
+| Stop | 29 | 24 | 24 | 29 |
+| Start, 22 to 25 s | 44 | 65 | 51 | 56 |
+
+The preparation improves with each node, which suggests that its code is not yet compiled on the first. Of 14,400 dashboards, 122 were unanswered.
+
+On a8b630bf, for one minute each, four PostgreSQL shards at 73,000 changes a second each passed, with a p99 lag of 40 ms and 8.8 CPU seconds per million. Four MySQL
+servers on 22 cores committed only 129,588 changes a second in all; p99 lag was 16 ms, at 19.0 CPU seconds per million. `\copy` loaded 1.4 GB in 3.4 to 4.2 s, against
+PostgreSQL's 24 to 26 s, and 144 KB in 26 to 49 ms, against 16 to 18. `CREATE TABLE AS` wrote 100 million rows in 11.4 s, or 60.7 s from a join, before rows were fingerprinted by column.
