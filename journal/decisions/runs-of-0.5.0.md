@@ -125,7 +125,7 @@ Each row is one run of `bench` with `16g`, unless it names another size. No answ
 
 | Commit | Options | Seconds | Wait | Passed | Lag p50, p99 (ms) | CPU s per million | Note |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| ff641541 | 3.5 M | 60 | 25 | Yes | 20, 36 | 3.97 | A branch that corrects standby caches less often |
+| ff641541 | 3.5 M | 60 | 25 | Yes | 20, 36 | 3.97 | An experiment without the refresh of standby caches |
 | a8b630bf | 3.5 M, `--no-queries` | 60 | 1 | Yes | 19, 26 | 2.33 | Cores: replay 4.2, ingest 1.0, log 0.9, storage 0.7, probes 0.6 |
 | 37024d19 | 3.5 M, hot-rows | 60 | 1 | Yes | 19, 34 | 3.91 | |
 | 00a5c735 | 5 M | 60 | 2 | No | 27, 67 | 3.78 | Keeps up. The sync stage takes 13.5 ms. |
