@@ -38,3 +38,22 @@ from the last worker in the middle of a cursor.
 | `StripedQueryTest`, `LargeAggregationTest` | No difference from PostgreSQL with stripes of 1 and of 1,000 rows |
 | `scan_worker_history.py`, seed 1 on a directory and seed 2 on S3 | 1,565 and 2,498 answers through 10 faults each, and 80 and 141 rewrites. None was wrong, and no query failed. |
 | `scan_worker_features.py` | Workers and replicas agree through indexes, DDL, a truncation, a row policy and a join with a temporary table |
+
+## Measurements
+
+Each is one run of `bench --scenario scan-scaling`. The first two are on 48db16c8, which did not stripe probe tables.
+
+| Arguments and cores | Result |
+| --- | --- |
+| `--scan-workers 4 --rate 1800000 --duration 150s --memory 12g`; 12 cores for the 3 replica nodes, 3 per worker | Scans per second: 7.24 on the replicas, 13.7 on 4 workers, 4.58 on one (3.0 times). Speed per core 0.73 of a replica's. Replicas spend 0.34 cores per worker core. p99 lag by minute 101, 96 and 36 ms, with 479 refusals. One scan failed or took over 30 s; which of the two is not known. |
+| `--sources 1 --rows 100000000 --rate 73000 --duration 60s --memory 12g`; 24 shared cores | 48.9 scans per second with stripes, 52.6 without |
+| `--scan-workers 1 --nodes 1 --sources 4 --rows 30000000 --rate 150000 --memory 4g --no-queries --duration 110s --clients 3`; 2 cores and 1, on a shared machine | Speed per core 1.07; 0.33 replica cores per worker core; p99 lag 21 ms |
+| `--nodes 2 --sources 1 --rows 40000000 --rate 20000 --memory 3g --no-queries --no-pinning --duration 40s`; each node moved to 2 cores with `taskset`, on a busy machine | 31.1 with stripes, which ran first and so with colder code, and 35.8 without |
+
+In the last run the nodes used 2.2 of 4 cores, and none of 8 `EXPLAIN ANALYZE` of one grouping was striped. So these two runs show that the second
+replica was hardly used, and not what stripes gain. The cause is not established. Candidates: it counts as warming; it has not applied the snapshot within
+10 ms; the estimated groups exceed 10,000.
+
+With 4 workers the replicas used 11.1 of their 12 cores, against 7.9 without scans, which probably explains the lag. In a profile of a smaller run, 30% of the
+`pin-server` threads' time encoded buffered columns, 19% listed and pruned, and 10% sent replies. The gateways' final aggregation is on those nodes too.
+At 0.34 cores per worker core, the replicas would limit 16 workers.
