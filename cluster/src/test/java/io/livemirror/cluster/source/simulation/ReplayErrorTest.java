@@ -36,6 +36,26 @@ class ReplayErrorTest {
     }
 
     @Test
+    void checkpointThatIsReplacedDuringItsRestoreIsNoError() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+            int sourceId = cluster.addSender().sourceId;
+            cluster.moveSource(sourceId, List.of(1, 2, 3));
+            cluster.waitUntil("the source has a leader", cluster::isSettled);
+            cluster.scheduler.runFor(5 * Scheduler.SECOND);
+            SimulatedNode follower = cluster.getNode(2);
+            follower.kill();
+            follower.maximumBackgroundNanos = 20 * Scheduler.SECOND;
+            follower.start();
+            for (int step = 0; step < 300; step++) {
+                cluster.scheduler.runFor(Scheduler.SECOND / 5);
+                assertThat(String.valueOf(cluster.findSourceError(sourceId))).doesNotContain("NoSuchFile");
+            }
+            follower.maximumBackgroundNanos = Scheduler.SECOND / 100;
+            cluster.waitUntil("node 2 is ready", follower::isReady);
+        }
+    }
+
+    @Test
     void objectStoreErrorEndsWhileTheRestoredReplicaCatchesUp() {
         try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
             int sourceId = cluster.addSender().sourceId;
