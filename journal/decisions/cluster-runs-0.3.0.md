@@ -49,3 +49,71 @@ under a lock that the log thread needs. d1a295e0 applies only the changed leases
 | Backup at 1,001,786 changes/s | 932b9f9b | 12.1 s; the restored rows were equal |
 | Expensive statements on `1g` nodes | 90c50ba6 | Failed in minute 30: the heap ran out and one replica closed. Peak memory was 868 MiB. |
 | The same | 79f11502 | Failed after 131 s: the heap ran out and a node stopped. The cause is not isolated. |
+
+## The figures that the manual had until 0.5.0
+
+"This release" is the one that published them.
+
+### Six 8-core nodes at 3.5 million changes a second
+
+**One of three 10-minute runs passes.** The others miss the 50 ms limit in 3 of their 20 minutes. The runs had 200 million rows, four
+generator machines, four store machines, `memory = "25g"` and `log_budget = "8g"`. They used three successive builds of this release.
+
+| Run | Result | p99 lag (ms) | By minute (ms) | Dashboards refused, of 24,000 | Dashboard p50 / p99 (ms) | Analyst p50 / p99 (s) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Fails on lag and refusals | 67 | 28 to 45, then 158 and 175 | 451 | 33 / refused | 0.34 / 3.2 |
+| 2 | **Passes** | 33 | 27 to 48 | 78 | 34 / 113 | 0.34 / 2.9 |
+| 3 | Fails on lag | 36 | 30 to 38, and 62 once | 150 | 31 / 120 | 0.23 / 2.0 |
+
+Median lag was 16 to 17 ms, and none of 474,577 answers was wrong. The nodes used 7.2 CPU seconds per million changes, and at
+most 19 GiB each. In the minutes that missed, the busiest generator, which sends 83 MB/s, had 10 to 18% CPU steal, and its
+connections to two or more nodes queued.
+
+The log must have room for the preload. With `log_budget = "4g"`, a fourth run filled it, started late and was stopped.
+
+### Other rates, workloads and sizes
+
+Each row is one run. The larger clusters ran earlier builds of this release, with `memory` of `20g` on 8 cores and `10g` on 4.
+
+| Nodes × cores | Workload | Changes/s | Duration | Result | p99 lag (ms) |
+| --- | --- | --- | --- | --- | --- |
+| 6 × 8 | Default, 50 M rows | 5 M | 30 s | Keeps up, but fails on lag. The busiest generator changed to [relayed delivery](../../docs/internals/replication.md#delivery). | 906; median 63 |
+| 6 × 8 | Diverse, 50 M rows | 3.5 M | Stopped after the warm-up | Fails. It started late and reached about 2.2 M changes/s, with about 7 of 8 cores busy. | Over 24,000 |
+| 24 × 8 | Default, 200 M rows | 10 M | 2 min | Stopped before its answers were checked | 37 to 95 per 10 s |
+
+### Faults
+
+Six 8-core nodes took 3.5 million changes a second, and each fault ran once. The figures are those of the healthy gateways, over the
+whole phase. The *gap* is the longest time in which no probe returned a newer snapshot. The limits are 50 ms for p99 lag and 100 ms
+for the gap. Dashboard p99 covers the answered dashboards; the others were refused or failed.
+
+| Phase | p99 lag (ms) | Gap (ms) | Dashboard p99 (ms) | Dashboards unanswered | Analyst p99 (s) |
+| --- | --- | --- | --- | --- | --- |
+| No fault | 27 | 38 | 106 | 0% | 2.0 |
+| One node is stopped for 50 to 200 ms every 2 s | 28 | 54 | 210 | 0% | 1.0 |
+| The 17 s after it | 26 | 24 | 85 | 0% | 0.4 |
+| One disk is limited to 100 operations and 30 MiB a second | 45 | 56 | 154 | 1.5% | 4.4 |
+| The 30 s after it | 49 | 98 | 237 | 1.5% | 6.0 |
+| One node's packets are delayed by 30 ms | 30 | 32 | 100 | 0.1% | 0.5 |
+| The 15 s after it | 23 | 24 | 94 | 0% | 1.4 |
+| One node is partitioned for 15 s | **Infinite**; see below | 44 | 9,139 | 3.9% | 2.4 |
+| The 44 s after it | 36 | 45 | 134 | 0.6% | 4.3 |
+| One node loses power for 10 s | 43 | 44 | 166 | 0.8% | 5.2 |
+| It rejoins, in 48 s | 42 | 51 | 244 | 0.6% | **Failed** |
+| A rolling restart: the first five nodes, 38 to 68 s each | **71 to 181** | 64 to **394** | 3,333 to 17,499 | 5 to 52% | **Failed** |
+| The sixth node | **Ingest stopped** | | | | |
+| A seventh node is added: the first 70 s, with four completed moves | 29 | 39 | 6,193 | 0.6% | Not measured |
+| It is drained, in 29 s | 33 | 43 | 125 | 0.6% | Not measured |
+
+The first three faults lasted 30 s. Up to the rolling restart, the rows are from one run with 200 million rows and `memory = "20g"`,
+whose answers were not checked. Its build lacked this release's guaranteed CPU time for scans. The last two rows are from the run
+with the power loss below, after which no analyst scan ran.
+
+**Partition.** Clients of the partitioned gateway move to the others with a backlog, and the probes that time out in it count as
+infinite lag there. For probes that were sent on time, p99 lag was 44 ms.
+
+**The rolling restart misses the limits.** While a node restarts, a third of the sources have one replica, whose pauses of 30 to 50 ms
+then show. By the sixth restart, 11 minutes into the run, the files no longer fit the nodes' disks. Reads from the store appear to have
+delayed the checkpoints. The logs filled, and senders still waited a minute later, when the run was stopped.
+
+In four runs, a new cluster that got 3.5 M changes/s and the queries had a p99 lag under 50 ms after about 15 s. In its first 10 s, probes took up to 2 s and dashboards up to 10 s.

@@ -1,7 +1,7 @@
 # Measurements of releases 0.1.0 and 0.2.0
 
 These figures were in the manual until 0.3.0, which changed the log, the reading of files, checkpoints and the operators. They were
-not measured again, so they describe the earlier code. `run` is the shell function in [the storage page](../../docs/internals/storage.md#measurements).
+not measured again, so they describe the earlier code. `run` is the shell function in [the storage page](../../docs/internals/storage.md#benchmarks-and-tests).
 
 ## Storage
 
@@ -107,3 +107,28 @@ has 3 million rows of 10 columns, and is mirrored by one node.
 ## The simulator
 
 At commit `7d5f3eb`, seeds 0 to 99,999 ran without a violation: 2.7 billion events and 14 million checked snapshots.
+
+## Storage figures that the manual had until 0.5.0
+
+### Many files
+
+`run execution io.livemirror.execution.aggregate.FileCountBenchmark 95000 300` loads 95,000 files of 256 rows, and applies
+10,000 changes a second for 300 simulated seconds, with 20 stuck-parcel dashboards. With `850` it ends at 3,547 files. These
+are one run each, with a heap of 4 GiB on a 4-core virtual machine that also ran a generator:
+
+| Files at the end | 3,547 | 101,504 |
+| --- | --- | --- |
+| CPU time of a replay step: p99; longest | 0.41 ms; 2.3 ms | 0.42 ms; 2.2 ms |
+| Bytes per checkpoint: metadata; files and runs | 294 KB; 3.7 MB | 393 KB; 2.4 MB |
+| Finding a key's row groups: median; p99 | 16 µs; 119 µs | 18 µs; 98 µs |
+| Cached dashboard: median; p99 | 2.0 ms; 15 ms | 2.9 ms; 9.6 ms |
+| Largest background task, including the load: CPU time; output | 0.2 s; 1.3 MB | 1.1 s; 24 MB |
+
+The last row grows until an index merge reaches its step of about 4 million keys. The larger table has 24 million.
+
+### Many tables
+
+`run workload io.livemirror.workload.storage.ManyTablesBenchmark HOST 5440 48 2000 60` gives each of 2,000 tables a change a
+second in each of 48 sources, and checks every probe's answer. With three nodes of `memory = "16g"` and S3 on one 32-core machine,
+p99 lag was 17 ms in the minute after the warm-up, and 1.3 s in the minute of warm-up. Each second, the cluster sent 23 PUT, 24 DELETE,
+38 GET, 9 LIST and 5 HEAD requests.
