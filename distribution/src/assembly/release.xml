@@ -12,6 +12,8 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
+        <include>tools/**</include>
         <include>CHANGELOG.md</include>
         <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
@@ -20,6 +22,7 @@
       <excludes>
         <exclude>bin/build-archive</exclude>
         <exclude>bin/test</exclude>
+        <exclude>**/__pycache__/**</exclude>
       </excludes>
     </fileSet>
     <fileSet>
