@@ -1,5 +1,6 @@
 package io.livemirror.connector.kafka;
 
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.core.error.LivemirrorException;
@@ -65,13 +66,17 @@ record RecordShape(
         return BindingRegistry.formatName(schemaName, name);
     }
 
-    /** Returns what the types of times omit, in the form of {@code PublishedTable.versions}, of which any change discards the rows. */
-    Map<String, String> listPrecisions() {
-        return columns.values().stream()
-                .filter(DebeziumColumn::hasFractionalSeconds)
-                .collect(Collectors.toMap(
-                        column -> "precision of column " + column.name(),
-                        column -> column.getParameter(isMysql ? "length" : "scale")));
+    /** Returns what the mirrored types omit, in the form of {@code PublishedTable.versions}, of which any change discards the rows. */
+    Map<String, String> listVersions() {
+        Map<String, String> versions = new HashMap<>();
+for (DebeziumColumn column : columns.values()) {
+ if (column.hasFractionalSeconds()) { versions.put("precision of column " + column.name(), column.getParameter(isMysql ? "length" : "scale")); }
+ else if (isMysql) {
+  String typeName = column.getParameter("type");
+  versions.put("padding of column " + column.name(), switch (typeName) { case "BINARY" -> typeName + column.getParameter("length"); case "CHAR", "ENUM", "SET" -> typeName; default -> ""; });
+ }
+}
+return versions;
     }
 
     /** Tables whose names differ only in characters that a topic's name cannot have share a topic, and can share a schema. */

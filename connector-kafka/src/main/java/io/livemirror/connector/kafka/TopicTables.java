@@ -336,7 +336,7 @@ final class TopicTables {
             problem = "had a migration that can have given the name of column \"%s\" to another column; %s"
                     .formatted(reusedName, SNAPSHOT_REMEDY);
         }
-        return createTable(old, columns, shape.keyNames(), problem, omittedNames, shape.listPrecisions());
+        return createTable(old, columns, shape.keyNames(), problem, omittedNames, shape.listVersions());
     }
 
     /** The catalog can have followed a dropped or widened column whose transaction was not saved. Reverting that would discard rows. */

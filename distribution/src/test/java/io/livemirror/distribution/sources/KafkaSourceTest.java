@@ -77,7 +77,9 @@ class KafkaSourceTest extends KafkaTestBase {
                 assertThat(compareSource(shard).requireSuccess())
                         .matches("(public.heartbeat: not mirrored\n|public.\\w+: equal; [^;]*\n)+");
             }
-            cluster.execute("DROP SOURCE " + shards.get(2).name());
+            shards.get(1).execute("ALTER TABLE measured MODIFY v char(5); DELETE FROM measured WHERE id = 11");
+assertThatThrownBy(() -> queryMirror("SELECT v FROM measured")).hasMessageContaining("is incomplete");
+cluster.execute("DROP SOURCE " + shards.get(2).name());
         }
     }
 
