@@ -1,14 +1,13 @@
 package io.livemirror.connector.kafka;
 
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,14 +68,21 @@ record RecordShape(
     /** Returns what the mirrored types omit, in the form of {@code PublishedTable.versions}, of which any change discards the rows. */
     Map<String, String> listVersions() {
         Map<String, String> versions = new HashMap<>();
-for (DebeziumColumn column : columns.values()) {
- if (column.hasFractionalSeconds()) { versions.put("precision of column " + column.name(), column.getParameter(isMysql ? "length" : "scale")); }
- else if (isMysql) {
-  String typeName = column.getParameter("type");
-  versions.put("padding of column " + column.name(), switch (typeName) { case "BINARY" -> typeName + column.getParameter("length"); case "CHAR", "ENUM", "SET" -> typeName; default -> ""; });
- }
-}
-return versions;
+        for (DebeziumColumn column : columns.values()) {
+            if (column.hasFractionalSeconds()) {
+                versions.put("precision of column " + column.name(), column.getParameter(isMysql ? "length" : "scale"));
+            } else if (isMysql) {
+                String typeName = column.getParameter("type");
+                versions.put(
+                        "padding of column " + column.name(),
+                        switch (typeName) {
+                            case "BINARY" -> typeName + column.getParameter("length");
+                            case "CHAR", "ENUM", "SET" -> typeName;
+                            default -> "";
+                        });
+            }
+        }
+        return versions;
     }
 
     /** Tables whose names differ only in characters that a topic's name cannot have share a topic, and can share a schema. */

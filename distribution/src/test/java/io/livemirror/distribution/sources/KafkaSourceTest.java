@@ -78,8 +78,8 @@ class KafkaSourceTest extends KafkaTestBase {
                         .matches("(public.heartbeat: not mirrored\n|public.\\w+: equal; [^;]*\n)+");
             }
             shards.get(1).execute("ALTER TABLE measured MODIFY v char(5); DELETE FROM measured WHERE id = 11");
-assertThatThrownBy(() -> queryMirror("SELECT v FROM measured")).hasMessageContaining("is incomplete");
-cluster.execute("DROP SOURCE " + shards.get(2).name());
+            assertThatThrownBy(() -> queryMirror("SELECT v FROM measured")).hasMessageContaining("is incomplete");
+            cluster.execute("DROP SOURCE " + shards.get(2).name());
         }
     }
 
