@@ -17,6 +17,19 @@ Beside one role's 40 joins, another's 0.4 s grouping took 40 s, and its `json_ag
 Two traps were found by reading. A thread can wait for memory inside a lock, and those that it blocks hold the slots that the memory's holder needs, so the
 scheduler replaces those slots. Two queries that each need 60% would preempt each other for ever, so one that has been preempted may no longer preempt by share.
 
+## Queries that have returned rows, and spill space
+
+A preempted query that had returned rows failed with `53200`, and one role's spill files failed another's query with `53400`. A fragment could
+not know what its client had seen, so it now asks its gateway, which starts the query again or lets it finish into a spill file. Spill space is a third tree of pools, with the same waits.
+
+| Rejected | Reason |
+| --- | --- |
+| Starting again and omitting the delivered rows | Every result would need fingerprints, and volatile or unordered queries would still fail. |
+| Never preempting such a query | An idle cursor would block the other role for ever. |
+| A `spill_limit` for each role | A few roles would fill the disk, and fail the others with `53100`. |
+
+The result takes at most 70% of the spill space that other roles leave. A larger one keeps its memory, and the other role goes on waiting.
+
 ## Steps
 
 One `1280m` node on 4 cores of a busy machine, 8 runs each, beside the 40 joins. Alone, the grouping took 0.3 to 0.45 s and `json_agg` 0.1 to 0.2 s.

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +96,26 @@ class ResourceGroupTest extends ServerTestBase {
             waitForRows(COUNT_QUERIES, "1|1");
             client.queryRows("SELECT pg_cancel_backend(%d)".formatted(sleeper.getProcessId()));
             assertThat(reader.readReplies()).anyMatch(reply -> reply.contains("MOVE 999999"));
+        }
+    }
+
+    @Test
+    void preemptedCursorReturnsAllItsRows() throws Exception {
+        client.queryRows("ALTER ROLE ana RESOURCE GROUP default");
+        try (WireClient ana = server.connect("ana")) {
+            List<String> rows = new ArrayList<>(ana.queryRows("""
+                BEGIN; DECLARE joined CURSOR FOR SELECT a.n
+                FROM (SELECT n, repeat('x', 600) || n AS note FROM generate_series(1, 100000) n) a
+                JOIN (SELECT n, repeat('x', 600) || n AS note FROM generate_series(1, 100000) n) b USING (note);
+                FETCH 1 FROM joined"""));
+            assertThat(server.queries.getReservedMemoryBytes()).isGreaterThan(60 << 20);
+            assertThat(server.queries.getSpilledBytes()).isZero();
+            assertThat(client.queryRows("SELECT length(repeat('x', n)) FROM generate_series(45000000, 45000000) n"))
+                    .containsExactly("45000000");
+            assertThat(server.queries.getSpilledBytes()).isPositive();
+            rows.addAll(ana.queryRows("FETCH ALL FROM joined"));
+            assertThat(rows.stream().map(Integer::valueOf).sorted().toList())
+                    .isEqualTo(IntStream.rangeClosed(1, 100_000).boxed().toList());
         }
     }
 

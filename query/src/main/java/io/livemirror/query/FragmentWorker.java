@@ -71,19 +71,16 @@ final class FragmentWorker {
                         (flags & MessageType.FRESHNESS_LIMIT_FLAG) != 0,
                         (flags & MessageType.OWNER_FLAG) != 0 ? QueryOwner.readFrom(message) : QueryOwner.SYSTEM);
         FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
-        MemoryReservation requestMemory = task.getMemory().createReservation();
-        try {
-            requestMemory.resize(
-                    Math.max(0, requestLength - RowBuffer.UNRESERVED_BYTES), FragmentCodec.REQUEST_PURPOSE);
-        } catch (LivemirrorException e) {
-            FragmentFailure.fromThrowable(e).sendTo(node.transport(), gatewayNodeId, fragmentId);
-            return;
-        }
-        WorkerFragment fragment =
-                new WorkerFragment(key, FragmentAssignment.readFrom(message), task, requestLength, requestMemory);
+        // Only the gateway knows whether the query has returned rows.
+        task.setReleaseHandler(mayRestart -> MessageType.RELEASE_REQUEST.sendValues(
+                node.transport(), gatewayNodeId, fragmentId, mayRestart ? 1 : 0));
+        WorkerFragment fragment = new WorkerFragment(key, FragmentAssignment.readFrom(message), task);
         fragments.put(key, fragment);
         if (hasSmallInput) {
             fragment.task.markSmallInput();
+        }
+        if (!fragment.tryAllocateRequest(requestLength)) {
+            return;
         }
         FragmentCodec.Header header = type == MessageType.START_CACHED
                 ? node.codec().findHeader(new UUID(message.getLong(), message.getLong()))
@@ -207,18 +204,41 @@ final class FragmentWorker {
         private long sampledCostNanos;
         private int blockedTickCount;
 
-        WorkerFragment(
-                FragmentKey key,
-                FragmentAssignment assignment,
-                QueryTask task,
-                int requestLength,
-                MemoryReservation requestMemory) {
-            this.requestMemory = requestMemory;
+        WorkerFragment(FragmentKey key, FragmentAssignment assignment, QueryTask task) {
+            requestMemory = task.getMemory().createReservation();
             this.key = key;
             this.assignment = assignment;
             this.task = task;
             sender = new ResultSender(node.transport(), key.gatewayNodeId, key.fragmentId, task);
-            incompleteRequest = ByteBuffer.allocate(requestLength);
+        }
+
+        /** A network thread cannot wait for other roles' memory. A query thread then does, and asks for the whole request. */
+        boolean tryAllocateRequest(int length) {
+            try {
+                allocateRequest(length);
+                return true;
+            } catch (LivemirrorException _) {
+                task.start(() -> {
+                    try {
+                        requestChunk(allocateRequest(length));
+                    } catch (RuntimeException | Error e) {
+                        reportFailure(FragmentFailure.fromThrowable(e));
+                    }
+                });
+                return false;
+            }
+        }
+
+        private ByteBuffer allocateRequest(int length) {
+            requestMemory.resize(Math.max(0, length - RowBuffer.UNRESERVED_BYTES), FragmentCodec.REQUEST_PURPOSE);
+            synchronized (this) {
+                if (task.isCancelled()) {
+                    requestMemory.close();
+                    return ByteBuffer.allocate(0);
+                }
+                incompleteRequest = ByteBuffer.allocate(length);
+                return incompleteRequest;
+            }
         }
 
         synchronized void addChunk(int offset, ByteBuffer chunk) {

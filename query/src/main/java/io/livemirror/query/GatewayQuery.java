@@ -75,7 +75,8 @@ final class GatewayQuery {
 
         this.request = request;
         task = services.node.scheduler().createTask(request.snapshotOptions().needsFreshResult(), owner);
-        result = new ResultBuffer(task);
+        result = new ResultBuffer(task, services.node.options().spillSpace());
+        task.setReleaseHandler(result::requestRelease);
         admission = new QueryAdmission(services.groupPermits, queue, task);
     }
 
@@ -91,7 +92,7 @@ final class GatewayQuery {
     }
 
     void onTick() {
-        admission.onTick(!result.hasSpace() && task.isWaitingForSignal());
+        admission.onTick(!result.hasSpace() && !result.isSpilling() && task.isWaitingForSignal());
     }
 
     QueryResult getResult() {
@@ -156,7 +157,7 @@ final class GatewayQuery {
 
     private @Nullable PlanStatistics executeQuery() {
         task.throwIfCancelled();
-        admission.waitForGroup();
+        admission.waitForGroup(() -> false);
         // The plan also exists folded, and encoded for other nodes.
         ThreadBudget.holdBytes(3 * PlanNodes.estimateRetainedBytes(request.plan()));
         PlanNodes.visitNodes(request.plan(), node -> {
@@ -349,9 +350,19 @@ final class GatewayQuery {
             admission.releaseCostPermit();
             suspendedOrEnded.countDown();
         }
-        task.waitForConsumer(retainedBytes, result::hasSpace);
-        admission.waitForGroup();
-        ThreadBudget.reserveForVector(byteCount, 2);
+        while (true) {
+            task.waitForConsumer(retainedBytes, () -> result.hasSpace() || result.isSpilling());
+            boolean mustSpill = !result.hasSpace();
+            // The query that waits for this one's memory can hold the group's last permit.
+            admission.waitForGroup(result::isSpilling);
+            ThreadBudget.reserveForVector(byteCount, 2);
+            if (!mustSpill) {
+                break;
+            }
+            if (result.isSpilling() && result.trySpillBatch(batch, byteCount)) {
+                return;
+            }
+        }
         BatchBuilder copy = new BatchBuilder(types, batch.rowCount());
         copy.appendAll(batch);
         result.addBatch(copy.build(), copy.getRetainedBytes());

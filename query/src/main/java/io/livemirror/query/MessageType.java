@@ -35,6 +35,8 @@ enum MessageType implements WireConstant {
      * worker that no longer has the request asks for that chunk.
      */
     START_CACHED(9),
+    /** To the gateway: another role waits for the fragment's memory, and 1 if its query may start again. Needs feature level 3. */
+    RELEASE_REQUEST(10),
     /** Between the nodes of the stage with this id: only the fields of an {@link ExchangeLink}. */
     EXCHANGE_STATUS(20),
     /** Those fields, the index of a stream, the number and the length of a batch, and its next bytes. */

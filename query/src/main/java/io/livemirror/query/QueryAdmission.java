@@ -24,11 +24,12 @@ final class QueryAdmission {
         this.task = task;
     }
 
-    /** Waits for the group's permit, if the query needs one and does not hold it. */
-    void waitForGroup() {
+    /** Waits for the group's permit, if the query needs one and does not hold it. The wait also ends when the query {@code isExempt}. */
+    void waitForGroup(BooleanSupplier isExempt) {
         QueryOwner owner = task.getOwner();
         if (owner.countsAsRunning() && groupPermits.hasLimit(owner.share())) {
-            waitUntil(requestGroupPermit()::isGranted);
+            GroupPermits.Permit permit = requestGroupPermit();
+            waitUntil(() -> permit.isGranted() || isExempt.getAsBoolean());
         }
     }
 

@@ -85,7 +85,8 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new LoopbackTransport(transport, timer),
                 catalogs,
                 watermarks,
-                new QueryScheduler(options.threadCount(), memory),
+                new QueryScheduler(
+                        options.threadCount(), memory, options.spillSpace().getPool()),
                 memory,
                 new PinRegistry(transport.getLocalNodeId(), leases),
                 new FragmentCodec(() -> catalogs.getCatalog().features().hasLevel3()),
@@ -316,7 +317,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 case PIN_OPEN, PIN_LIST, PIN_READ, PIN_RENEW, PIN_CLOSE ->
                     pinServer.onMessage(type, senderNodeId, id, message);
                 case PIN_REPLY, PIN_FAILURE -> pinClient.onMessage(type, senderNodeId, id, message);
-                case RESULT, FAILURE, CHUNK_REQUEST ->
+                case RESULT, FAILURE, CHUNK_REQUEST, RELEASE_REQUEST ->
                     services.remoteFragments().onMessage(type, senderNodeId, id, message);
             }
         }

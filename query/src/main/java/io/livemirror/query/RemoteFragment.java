@@ -2,6 +2,7 @@ package io.livemirror.query;
 
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.QueryOwner;
+import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
 import java.nio.ByteBuffer;
@@ -53,6 +54,10 @@ final class RemoteFragment {
 
     int getNodeId() {
         return nodeId;
+    }
+
+    QueryTask getTask() {
+        return group.getTask();
     }
 
     long getStartTick() {

@@ -98,6 +98,7 @@ final class RemoteFragments {
         switch (type) {
             case RESULT -> fragment.onResult(message);
             case CHUNK_REQUEST -> fragment.sendChunk((int) message.getLong());
+            case RELEASE_REQUEST -> fragment.getTask().requestRelease(message.getLong() != 0);
             default -> fragment.onFailure(FragmentFailure.readFrom(message));
         }
     }

@@ -5,17 +5,25 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.MemoryWait;
+import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.execution.scheduler.QueryUsage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The bounded queue between a query's threads and the session that reads its rows. */
+/**
+ * The bounded queue between a query's threads and the session that reads its rows. While another role waits for the query's memory, the
+ * queue overflows into a spill file, so that a query that cannot start again ends without waiting for its client.
+ */
 final class ResultBuffer implements QueryResult {
     private static final long MAX_CAPACITY_BYTES = 512 << 10;
 
@@ -28,6 +36,7 @@ final class ResultBuffer implements QueryResult {
     private static final long BATCH_OVERHEAD_BYTES = 512;
 
     private final QueryTask task;
+    private final SpillSpace spillSpace;
     private final Deque<Entry> entries = new ArrayDeque<>();
 
     private volatile long queuedBytes;
@@ -40,10 +49,74 @@ final class ResultBuffer implements QueryResult {
     private volatile OptionalLong snapshotTimestamp = OptionalLong.empty();
     private PlanStatistics statistics = _ -> Map.of();
 
-    private record Entry(Batch batch, long byteCount, MemoryReservation memory) {}
+    private @Nullable SpillFile spillFile;
+    private volatile long spillDeadlineNanos = System.nanoTime();
 
-    ResultBuffer(QueryTask task) {
+    /** {@code memory} is null if the batch is spilled. */
+    private record Entry(
+            Supplier<Batch> reader,
+            long byteCount,
+            @Nullable MemoryReservation memory) {
+        void releaseMemory() {
+            if (memory != null) {
+                memory.close();
+            }
+        }
+    }
+
+    ResultBuffer(QueryTask task, SpillSpace spillSpace) {
         this.task = task;
+        this.spillSpace = spillSpace;
+    }
+
+    /** See {@link QueryTask#requestRelease}. */
+    synchronized void requestRelease(boolean mayRestart) {
+        if (hasOutput) {
+            spillDeadlineNanos = System.nanoTime() + MemoryWait.RELEASE_REQUEST_NANOS;
+            task.signalWaiters();
+        } else if (mayRestart && !isFinished) {
+            cancel(MemoryWait.createPreemption());
+        }
+    }
+
+    boolean isSpilling() {
+        return spillDeadlineNanos - System.nanoTime() > 0;
+    }
+
+    /** Adds a copy of {@code batch} to the spill file. Returns false, and stops spilling, if there is no space. */
+    boolean trySpillBatch(Batch batch, long byteCount) {
+        SpillFile file = getSpillFile();
+        int batchIndex = file.tryAppendBatch(batch);
+        if (batchIndex < 0) {
+            spillDeadlineNanos = System.nanoTime();
+            return false;
+        }
+        synchronized (this) {
+            if (failure == null) {
+                entries.add(new Entry(() -> file.readBatch(batchIndex), byteCount, null));
+                notifyAll();
+            }
+        }
+        return true;
+    }
+
+    private SpillFile getSpillFile() {
+        synchronized (this) {
+            if (spillFile != null) {
+                return spillFile;
+            }
+        }
+        // A stalled disk must not block a cancellation.
+        SpillFile created = new SpillFile(spillSpace, task.getSpillPool());
+        synchronized (this) {
+            if (spillFile == null && failure == null) {
+                spillFile = created;
+                return created;
+            }
+        }
+        created.close();
+        task.throwIfCancelled();
+        return getSpillFile();
     }
 
     /** Sets the timestamp that the reader gets. It may change until the first batch. */
@@ -68,7 +141,7 @@ final class ResultBuffer implements QueryResult {
             addedBytes += byteCount;
 
             capacityBytes = Math.max(capacityBytes, task.computeStreamBufferBytes(addedBytes, MAX_CAPACITY_BYTES));
-            entries.add(new Entry(batch, byteCount + BATCH_OVERHEAD_BYTES, memory));
+            entries.add(new Entry(() -> batch, byteCount + BATCH_OVERHEAD_BYTES, memory));
             queuedBytes = queuedBytes + byteCount + BATCH_OVERHEAD_BYTES;
             hasOutput = true;
             notifyAll();
@@ -103,23 +176,27 @@ final class ResultBuffer implements QueryResult {
     public @Nullable Batch readBatch() {
         Entry entry = takeEntry();
         if (entry == null) {
+            closeSpillFile();
             return null;
         }
         try {
-            ThreadBudget.reserveForVector(entry.byteCount, entry.batch.rowCount() == 1 ? READER_COPY_COUNT : 1);
+            Batch batch = entry.reader.get();
+            ThreadBudget.reserveForVector(entry.byteCount, batch.rowCount() == 1 ? READER_COPY_COUNT : 1);
+            return batch;
         } catch (LivemirrorException e) {
             // The batch is lost, so no later one may be read.
             cancel(e);
-            throw e;
+            synchronized (this) {
+                throw Objects.requireNonNull(failure);
+            }
         }
-        return entry.batch;
     }
 
     private synchronized @Nullable Entry takeEntry() {
         waitUntil(() -> !entries.isEmpty() || isFinished);
         Entry entry = entries.poll();
-        if (entry == null) {
-            return null;
+        if (entry == null || entry.memory == null) {
+            return entry;
         }
         long previousBytes = queuedBytes;
         queuedBytes = previousBytes - entry.byteCount;
@@ -146,9 +223,10 @@ final class ResultBuffer implements QueryResult {
     public synchronized void cancel(LivemirrorException cause) {
         if (failure == null) {
             failure = cause;
-            entries.forEach(entry -> entry.memory.close());
+            entries.forEach(Entry::releaseMemory);
             entries.clear();
             task.cancel(cause);
+            closeSpillFile();
             notifyAll();
         }
     }
@@ -157,6 +235,15 @@ final class ResultBuffer implements QueryResult {
     public synchronized void close() {
         if (!isFinished || !entries.isEmpty()) {
             cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "the query's result was closed"));
+        }
+        closeSpillFile();
+    }
+
+    private synchronized void closeSpillFile() {
+        if (spillFile != null) {
+            // Deleting a large file is slow, and a network thread can cancel a query.
+            Thread.startVirtualThread(spillFile::close);
+            spillFile = null;
         }
     }
 

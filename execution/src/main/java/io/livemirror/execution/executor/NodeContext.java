@@ -105,7 +105,7 @@ public final class NodeContext implements OperatorContext, CacheRefresh.Schedule
 
     @Override
     public SpillFile createSpillFile() {
-        SpillFile file = new SpillFile(runtime.spillSpace());
+        SpillFile file = new SpillFile(runtime.spillSpace(), runtime.task().getSpillPool());
         spillFiles.add(file);
         return file;
     }

@@ -1,19 +1,23 @@
 package io.livemirror.execution.memory;
 
-import io.livemirror.core.error.LivemirrorException;
-
 /** A running query or fragment, which a {@link MemoryWait} can preempt. Thread-safe. */
 public interface MemoryHolder {
     QueryOwner getOwner();
 
     MemoryPool getMemory();
 
-    long getLocalCostNanos();
+    MemoryPool getSpillPool();
 
-    /** Returns whether it has output rows, after which its query may be unable to start again. */
-    boolean hasOutput();
+    long getLocalCostNanos();
 
     boolean isCancelled();
 
-    void cancel(LivemirrorException cause);
+    /**
+     * Asks the query's gateway to free the query's resources, without blocking. A query that has returned rows runs to its end without waiting
+     * for its client. Any other starts again, if {@code mayRestart}. The request can be lost, and expires.
+     */
+    void requestRelease(boolean mayRestart);
+
+    /** Returns the time since the first of the recent requests with {@code mayRestart}, or -1 if there is none. */
+    long getPreemptedNanos();
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A limit on reserved heap bytes. Pools form a tree: a node's budget for all queries, then resource groups, roles and queries. Each has a
- * second pool of the same kind for native memory. Thread-safe.
+ * second pool of the same kind for native memory. A {@link SpillSpace} has such a tree for its disk space. Thread-safe.
  */
 public final class MemoryPool {
     /** Operators that can spill do so at this share of what other roles leave of a limit. The rest is for those that cannot. */
@@ -18,6 +18,7 @@ public final class MemoryPool {
     /** Large reservations stop at this share of the node's budget, so that cheap queries still run. */
     private static final double LARGE_RESERVATION_FRACTION = 0.9;
 
+    private final Resource resource;
     private final @Nullable MemoryPool parent;
     /** This pool or an ancestor. Null above the roles, and for memory that belongs to none. */
     private final @Nullable MemoryPool rolePool;
@@ -29,11 +30,17 @@ public final class MemoryPool {
     /** What {@link MemoryWait}s have claimed, and other large requests must leave free. */
     private final AtomicLong claimedBytes = new AtomicLong();
 
-    /** Null in a pool that itself counts native memory. */
+    /** Null unless this pool counts the heap. */
     private final @Nullable MemoryPool nativePool;
 
     private volatile Runnable growthListener = () -> {};
     private volatile Supplier<List<? extends MemoryHolder>> holderLister = List::of;
+
+    private enum Resource {
+        HEAP,
+        NATIVE_MEMORY,
+        SPILL_SPACE
+    }
 
     /** A reservation's growth by {@code byteCount}. {@code isLarge} describes the whole reservation. */
     record Request(long byteCount, boolean canSpill, boolean isLarge, boolean hasClaim) {}
@@ -43,14 +50,29 @@ public final class MemoryPool {
     }
 
     public MemoryPool(long limitBytes, long nativeLimitBytes) {
-        this(null, limitBytes, new MemoryPool(null, nativeLimitBytes, null, false), false);
+        this(
+                Resource.HEAP,
+                null,
+                limitBytes,
+                new MemoryPool(Resource.NATIVE_MEMORY, null, nativeLimitBytes, null, false),
+                false);
     }
 
-    private MemoryPool(@Nullable MemoryPool parent, long limitBytes, @Nullable MemoryPool nativePool, boolean isRole) {
+    private MemoryPool(
+            Resource resource,
+            @Nullable MemoryPool parent,
+            long limitBytes,
+            @Nullable MemoryPool nativePool,
+            boolean isRole) {
+        this.resource = resource;
         this.nativePool = nativePool;
         this.parent = parent;
         this.limitBytes = limitBytes;
         rolePool = isRole ? this : parent == null ? null : parent.rolePool;
+    }
+
+    static MemoryPool createSpillPool(long limitBytes) {
+        return new MemoryPool(Resource.SPILL_SPACE, null, limitBytes, null, false);
     }
 
     /** Returns a pool whose reservations also count against this one. It gets the same share of native memory. */
@@ -67,7 +89,11 @@ public final class MemoryPool {
 
     MemoryPool createUnlimitedChild(boolean isRole) {
         return new MemoryPool(
-                this, Long.MAX_VALUE, nativePool == null ? null : nativePool.createUnlimitedChild(isRole), isRole);
+                resource,
+                this,
+                Long.MAX_VALUE,
+                nativePool == null ? null : nativePool.createUnlimitedChild(isRole),
+                isRole);
     }
 
     /** Limits a child, and its native memory to the same share of its parent's. */
@@ -148,7 +174,7 @@ public final class MemoryPool {
             fraction = Math.min(
                     MAX_SPILL_FRACTION_OF_ALL_ROLES,
                     SPILL_FRACTION + (1 - SPILL_FRACTION) * otherRoleBytes / limitBytes);
-        } else if (parent == null && request.isLarge) {
+        } else if (parent == null && request.isLarge && resource != Resource.SPILL_SPACE) {
             fraction = LARGE_RESERVATION_FRACTION;
         }
         return (long) (fraction * limitBytes);
@@ -200,9 +226,13 @@ public final class MemoryPool {
         return parent == null ? holderLister.get() : parent.listHolders();
     }
 
-    /** Returns the pool of {@code holder} that counts the same kind of memory as this one. */
+    /** Returns the pool of {@code holder} that counts the same resource as this one. */
     MemoryPool selectPool(MemoryHolder holder) {
-        return nativePool == null ? holder.getMemory().getNativePool() : holder.getMemory();
+        return switch (resource) {
+            case HEAP -> holder.getMemory();
+            case NATIVE_MEMORY -> holder.getMemory().getNativePool();
+            case SPILL_SPACE -> holder.getSpillPool();
+        };
     }
 
     String describeUsage() {

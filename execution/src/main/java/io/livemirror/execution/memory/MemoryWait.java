@@ -5,27 +5,34 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's wait for memory that other roles hold. It can preempt their queries, whose gateways then start them again.
+ * One thread's wait for memory or spill space that other roles hold. It can {@linkplain MemoryHolder#requestRelease preempt} their queries.
  *
  * <ul>
  *   <li>If another role holds more than the waiting one would, the wait claims the memory that is released next, and soon preempts that role.
  *   <li>Queries can wait for each other, also across nodes. So a wait preempts younger queries that use no CPU time. Age is the same on all
- *       nodes and survives a restart, so the oldest query of a cycle continues.
+ *       nodes and survives a restart, so the oldest query of a cycle continues. One that cannot start again counts as the oldest.
+ *   <li>Older queries that use no CPU time may be idle cursors, so they are asked to finish.
  * </ul>
  */
 public final class MemoryWait {
+    /** How long a request to release lasts. A wait repeats its requests earlier. */
+    public static final long RELEASE_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long PREEMPTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** Preempting a query that has output rows can make it fail. */
-    private static final long STREAM_PREEMPTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** A query that still runs this long after its preemption has returned rows, and keeps its memory until its end. */
+    private static final long RESTART_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long DEADLOCK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -37,17 +44,19 @@ public final class MemoryWait {
             .thenComparingInt(holder -> holder.getOwner().share().roleId());
 
     private final MemoryPool pool;
+    private final Set<MemoryHolder> victims = new HashSet<>();
     private final long startNanos = System.nanoTime();
     private MemoryPool.Request request;
     private Map<MemoryHolder, Long> sampledCostNanos = Map.of();
     private long nextSampleNanos;
+    private long nextPreemptionNanos = PREEMPTION_DELAY_NANOS;
 
     private MemoryWait(MemoryPool pool, MemoryPool.Request request) {
         this.pool = pool;
         this.request = request;
     }
 
-    /** Returns false if {@code request} exceeds its own role's limits, or after the timeout. A thread that cannot wait is preempted. */
+    /** Returns false if {@code request} exceeds its own role's limits. A thread that cannot wait, or times out, is preempted. */
     static boolean waitForReservation(MemoryPool pool, MemoryPool.Request request) {
         if (!pool.fitsWithoutOtherRoles(request)) {
             return false;
@@ -66,8 +75,11 @@ public final class MemoryWait {
                     fullPool = pool.tryReserve(request)) {
                 cancellationCheck.run();
                 long elapsedNanos = System.nanoTime() - startNanos;
-                if (elapsedNanos > TIMEOUT_NANOS || !pool.fitsWithoutOtherRoles(request)) {
+                if (!pool.fitsWithoutOtherRoles(request)) {
                     return false;
+                }
+                if (elapsedNanos > TIMEOUT_NANOS) {
+                    throw waiter == null ? createTimeoutError() : createPreemption();
                 }
                 reclaimMemory(waiter, fullPool, elapsedNanos);
                 LockSupport.parkNanos(this, POLL_INTERVAL_NANOS);
@@ -92,34 +104,37 @@ public final class MemoryWait {
                 + request.byteCount()
                 - fullPool.computeMaxBytes(request, 0)
                 - holders.stream()
-                        .filter(MemoryHolder::isCancelled)
+                        .filter(MemoryWait::isReleasing)
                         .mapToLong(this::getHeldBytes)
                         .sum();
         if (missingBytes <= 0) {
             return;
         }
-        if (request.hasClaim()
-                && elapsedNanos >= PREEMPTION_DELAY_NANOS
-                && preemptYoungest(
-                        holders.stream()
-                                .filter(holder -> !holder.isCancelled()
-                                        && getRoleBytes(holder) > Math.max(requiredRoleBytes, largestRoleBytes / 2)
-                                        && (holder.getOwner().preemptionCount() < MAX_PREEMPTION_COUNT
-                                                || !holder.equals(Collections.min(holders, AGE_ORDER)))
-                                        && (!holder.hasOutput() || elapsedNanos >= STREAM_PREEMPTION_DELAY_NANOS))
-                                .toList(),
-                        missingBytes)) {
-            return;
-        }
-        if (waiter != null && elapsedNanos >= nextSampleNanos) {
-            preemptYoungest(
-                    holders.stream()
-                            .filter(holder -> !holder.isCancelled()
-                                    && !holder.hasOutput()
-                                    && AGE_ORDER.compare(holder, waiter) > 0
-                                    && holder.getLocalCostNanos() == sampledCostNanos.getOrDefault(holder, -1L))
+        List<? extends MemoryHolder> candidates =
+                holders.stream().filter(holder -> !isReleasing(holder)).toList();
+        if (request.hasClaim() && elapsedNanos >= nextPreemptionNanos) {
+            nextPreemptionNanos = elapsedNanos + PREEMPTION_DELAY_NANOS;
+            if (preemptYoungest(
+                    candidates.stream()
+                            .filter(holder -> getRoleBytes(holder) > Math.max(requiredRoleBytes, largestRoleBytes / 2)
+                                    && (holder.getOwner().preemptionCount() < MAX_PREEMPTION_COUNT
+                                            || !holder.equals(Collections.min(holders, AGE_ORDER))))
                             .toList(),
-                    missingBytes);
+                    missingBytes,
+                    _ -> true)) {
+                nextSampleNanos = elapsedNanos + DEADLOCK_INTERVAL_NANOS;
+            }
+        }
+        if (elapsedNanos >= nextSampleNanos) {
+            // A cursor that was asked to finish uses CPU time, and needs the request again.
+            victims.retainAll(holders);
+            victims.forEach(holder -> holder.requestRelease(false));
+            preemptYoungest(
+                    candidates.stream()
+                            .filter(holder -> holder.getLocalCostNanos() == sampledCostNanos.getOrDefault(holder, -1L))
+                            .toList(),
+                    missingBytes,
+                    holder -> waiter != null && (AGE_ORDER.compare(holder, waiter) > 0 || cannotRestart(waiter)));
             sampledCostNanos =
                     holders.stream().collect(Collectors.toMap(holder -> holder, MemoryHolder::getLocalCostNanos));
             nextSampleNanos = elapsedNanos + DEADLOCK_INTERVAL_NANOS;
@@ -127,7 +142,8 @@ public final class MemoryWait {
     }
 
     /** Preempts the youngest of the larger {@code candidates}, unless all of them together hold less than {@code missingBytes}. */
-    private boolean preemptYoungest(List<? extends MemoryHolder> candidates, long missingBytes) {
+    private boolean preemptYoungest(
+            List<? extends MemoryHolder> candidates, long missingBytes, Predicate<MemoryHolder> mayRestart) {
         long heldBytes = candidates.stream().mapToLong(this::getHeldBytes).sum();
         if (heldBytes < missingBytes) {
             return false;
@@ -137,11 +153,20 @@ public final class MemoryWait {
         for (MemoryHolder holder :
                 candidates.stream().sorted(AGE_ORDER.reversed()).toList()) {
             if (freedBytes < missingBytes && getHeldBytes(holder) >= minBytes) {
-                freedBytes += getHeldBytes(holder);
-                holder.cancel(createPreemption());
+                freedBytes += cannotRestart(holder) ? 0 : getHeldBytes(holder);
+                victims.add(holder);
+                holder.requestRelease(mayRestart.test(holder));
             }
         }
         return true;
+    }
+
+    private static boolean isReleasing(MemoryHolder holder) {
+        return holder.isCancelled() || (holder.getPreemptedNanos() >= 0 && !cannotRestart(holder));
+    }
+
+    private static boolean cannotRestart(MemoryHolder holder) {
+        return holder.getPreemptedNanos() >= RESTART_TIMEOUT_NANOS;
     }
 
     private void setClaim(boolean hasClaim) {
@@ -159,9 +184,15 @@ public final class MemoryWait {
         return pool.selectPool(holder).getOwnRoleBytes();
     }
 
-    private static LivemirrorException createPreemption() {
+    private static LivemirrorException createTimeoutError() {
+        return new LivemirrorException(
+                SqlState.OUT_OF_MEMORY, "out of memory: other roles have held it for 10 minutes");
+    }
+
+    /** Returns the error after which a gateway starts a query again. */
+    public static LivemirrorException createPreemption() {
         return new LivemirrorException(
                 SqlState.INSUFFICIENT_RESOURCES,
-                "out of memory: the query's role holds more than its share, which another role needs");
+                "out of memory: the query's role holds more than its share of memory or spill space, which another role needs");
     }
 }

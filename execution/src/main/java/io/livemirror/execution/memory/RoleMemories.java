@@ -4,7 +4,7 @@ import io.livemirror.core.thread.ResourceShare;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Divides a node's query memory among resource groups and their roles. Thread-safe. */
+/** Divides a node's query memory among resource groups and their roles, and its spill space among roles. Thread-safe. */
 public final class RoleMemories {
     // What idle sessions hold is limited for all roles, so that queries can run, and more tightly for each, so that
     // none takes it all.
@@ -14,6 +14,7 @@ public final class RoleMemories {
     private static final int TOTAL_SESSION_PERCENT = 35;
 
     private final MemoryPool nodePool;
+    private final MemoryPool nodeSpillPool;
     private final MemoryPool suspendedQuota;
     private final MemoryPool sessionQuota;
     private final RoleMemory systemMemory;
@@ -24,15 +25,21 @@ public final class RoleMemories {
     /** One role's memory on this node. */
     public final class RoleMemory {
         private final MemoryPool pool;
+        private final MemoryPool spillPool;
         private final MemoryPool roleSuspendedQuota = suspendedQuota.createChild(computeBytes(ROLE_SUSPENDED_PERCENT));
         private final MemoryPool roleSessionQuota = sessionQuota.createChild(computeBytes(ROLE_SESSION_PERCENT));
 
-        private RoleMemory(MemoryPool pool) {
+        private RoleMemory(MemoryPool pool, MemoryPool spillPool) {
+            this.spillPool = spillPool;
             this.pool = pool;
         }
 
         public MemoryPool getPool() {
             return pool;
+        }
+
+        public MemoryPool getSpillPool() {
+            return spillPool;
         }
 
         /** Returns a reservation in {@code taskPool} for a thread that waits for its client. */
@@ -46,11 +53,12 @@ public final class RoleMemories {
         }
     }
 
-    public RoleMemories(MemoryPool nodePool) {
+    public RoleMemories(MemoryPool nodePool, MemoryPool nodeSpillPool) {
+        this.nodeSpillPool = nodeSpillPool;
         this.nodePool = nodePool;
         suspendedQuota = new MemoryPool(computeBytes(TOTAL_SUSPENDED_PERCENT));
         sessionQuota = new MemoryPool(computeBytes(TOTAL_SESSION_PERCENT));
-        systemMemory = new RoleMemory(nodePool);
+        systemMemory = new RoleMemory(nodePool, nodeSpillPool);
     }
 
     /** Also applies the limit of the owner's group, which can have changed. */
@@ -62,7 +70,9 @@ public final class RoleMemories {
         Group group = groups.computeIfAbsent(
                 share.groupId(), _ -> new Group(nodePool.createUnlimitedChild(), new ConcurrentHashMap<>()));
         group.pool.setLimitBytes(computeBytes(owner.memoryPercent()));
-        return group.roles.computeIfAbsent(share.roleId(), _ -> new RoleMemory(group.pool.createUnlimitedChild(true)));
+        return group.roles.computeIfAbsent(
+                share.roleId(),
+                _ -> new RoleMemory(group.pool.createUnlimitedChild(true), nodeSpillPool.createUnlimitedChild(true)));
     }
 
     private long computeBytes(int percent) {

@@ -9,6 +9,7 @@ import io.livemirror.core.vector.BatchCodec;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,16 +30,24 @@ public final class SpillFile implements AutoCloseable {
     private static final long MAX_UNSYNCED_FILE_BYTES = 64 << 20;
 
     private final SpillSpace space;
+    private final MemoryPool pool;
     private final Path directory;
     private final FileChannel channel;
     private final WritePacer pacer;
     private final List<Extent> extents = new ArrayList<>();
     private long byteCount;
-    private long reservedBytes;
+    private boolean isClosed;
 
     private record Extent(long position, int length, int checksum) {}
 
+    /** Creates a file that belongs to no role. */
     public SpillFile(SpillSpace space) {
+        this(space, space.getPool());
+    }
+
+    /** Creates a file that counts against {@code pool}, a query's part of the quota. */
+    public SpillFile(SpillSpace space, MemoryPool pool) {
+        this.pool = pool;
         this.space = space;
         directory = space.getDirectory();
         try {
@@ -62,12 +71,25 @@ public final class SpillFile implements AutoCloseable {
 
     /** Writes a batch in any encoding, and returns its index for {@link #readBytes}. */
     public int appendBytes(byte[] content) {
+        space.reserveBytes(pool, content.length);
+        return writeReservedBytes(content);
+    }
+
+    /** Like {@link #appendBatch}, but returns -1 at once if the space is scarce. */
+    public int tryAppendBatch(Batch batch) {
+        byte[] content = BatchCodec.encodeBatch(batch, 0);
+        return space.tryReserveBytes(pool, content.length) ? writeReservedBytes(content) : -1;
+    }
+
+    private int writeReservedBytes(byte[] content) {
         int checksum = Checksums.computeChecksum(content);
         long position;
         int batchIndex;
         synchronized (extents) {
-            space.reserveBytes(content.length);
-            reservedBytes += content.length;
+            if (isClosed) {
+                pool.release(content.length);
+                throw createError("write", new ClosedChannelException());
+            }
             position = byteCount;
             byteCount += content.length;
             batchIndex = extents.size();
@@ -129,8 +151,8 @@ public final class SpillFile implements AutoCloseable {
     @Override
     public void close() {
         synchronized (extents) {
-            space.releaseBytes(reservedBytes);
-            reservedBytes = 0;
+            pool.release(isClosed ? 0 : byteCount);
+            isClosed = true;
         }
         try {
             channel.close();

@@ -4,18 +4,16 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.DiskSpace;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The directory of a node's spill files, and the quota that they share. Thread-safe. */
 public final class SpillSpace {
     private final Path directory;
-    private final long limitBytes;
+    private final MemoryPool pool;
     private final DiskSpace disk;
-    private final AtomicLong usedBytes = new AtomicLong();
 
     public SpillSpace(Path directory, long limitBytes, DiskSpace disk) {
         this.directory = directory;
-        this.limitBytes = limitBytes;
+        pool = MemoryPool.createSpillPool(limitBytes);
         this.disk = disk;
     }
 
@@ -31,27 +29,42 @@ public final class SpillSpace {
         return disk;
     }
 
-    public long getUsedBytes() {
-        return usedBytes.get();
+    /** Returns the quota, which roles share as they share memory. */
+    public MemoryPool getPool() {
+        return pool;
     }
 
-    /** Counts bytes that are about to be written, or fails with SQLSTATE 53400 or 53100. */
-    void reserveBytes(long byteCount) {
-        if (byteCount > disk.getAvailableBytes(DiskSpace.Use.TEMPORARY_FILES)) {
+    public long getUsedBytes() {
+        return pool.getReservedBytes();
+    }
+
+    /**
+     * Counts bytes that are about to be written in {@code queryPool}, and {@linkplain MemoryWait waits} if other roles hold the space. Fails with
+     * SQLSTATE 53400 or 53100.
+     */
+    void reserveBytes(MemoryPool queryPool, long byteCount) {
+        if (!hasDiskSpace(byteCount)) {
             throw new LivemirrorException(
                     SqlState.DISK_FULL,
                     "cannot spill to %s: its %d MiB of free disk space are reserved for the log and storage"
                             .formatted(directory, disk.getFreeBytes() >> 20));
         }
-        if (usedBytes.addAndGet(byteCount) > limitBytes) {
-            releaseBytes(byteCount);
+        MemoryPool.Request request = new MemoryPool.Request(byteCount, false, true, false);
+        if (queryPool.tryReserve(request) != null && !MemoryWait.waitForReservation(queryPool, request)) {
             throw new LivemirrorException(
                     SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-                    "the spill files of the node's queries exceed spill_limit=%dm".formatted(limitBytes >> 20));
+                    "the spill files of the role's queries exceed spill_limit=%dm"
+                            .formatted(pool.getLimitBytes() >> 20));
         }
     }
 
-    void releaseBytes(long byteCount) {
-        usedBytes.addAndGet(-byteCount);
+    /** The same for bytes that need not be written. It leaves space for those that must. */
+    boolean tryReserveBytes(MemoryPool queryPool, long byteCount) {
+        return hasDiskSpace(byteCount)
+                && queryPool.tryReserve(new MemoryPool.Request(byteCount, true, true, false)) == null;
+    }
+
+    private boolean hasDiskSpace(long byteCount) {
+        return byteCount <= disk.getAvailableBytes(DiskSpace.Use.TEMPORARY_FILES);
     }
 }

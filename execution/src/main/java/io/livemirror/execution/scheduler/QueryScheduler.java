@@ -74,12 +74,18 @@ public final class QueryScheduler implements AutoCloseable {
             Thread.ofPlatform().name("query-starter").daemon().factory(),
             (action, _) -> action.run());
 
+    /** Creates a scheduler without a limit on spill files. */
     public QueryScheduler(int slotCount, MemoryPool memory) {
+        this(slotCount, memory, new MemoryPool(Long.MAX_VALUE));
+    }
+
+    public QueryScheduler(int slotCount, MemoryPool memory, MemoryPool spillPool) {
         this.memory = memory;
         this.slotCount = slotCount;
         foreground = createPool(MIN_FOREGROUND_CORES, FOREGROUND_HEADROOM, false);
         background = createPool(MIN_BACKGROUND_CORES, BACKGROUND_HEADROOM, true);
-        roleMemories = new RoleMemories(memory);
+        roleMemories = new RoleMemories(memory, spillPool);
+        spillPool.setHolderLister(this::listRunningTasks);
         memory.setHolderLister(this::listRunningTasks);
         threadStarter.prestartCoreThread();
     }

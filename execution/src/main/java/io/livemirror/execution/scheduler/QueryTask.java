@@ -70,6 +70,7 @@ public final class QueryTask implements MemoryHolder {
     private final QueryOwner owner;
     private final RoleMemories.RoleMemory roleMemory;
     private final MemoryPool memory;
+    private final MemoryPool spillPool;
     private final AtomicLong runNanos = new AtomicLong();
     private final AtomicLong remoteCostNanos = new AtomicLong();
     private final AtomicLong remoteCpuNanos = new AtomicLong();
@@ -86,10 +87,18 @@ public final class QueryTask implements MemoryHolder {
     private volatile boolean hasSmallInput;
     private volatile boolean isStreaming;
     private volatile boolean sharesReads;
-    private volatile boolean hasOutput;
     private volatile boolean runsOnCaller;
     private volatile boolean hasAbandonedCaller;
     private volatile @Nullable LivemirrorException cancellation;
+    private volatile @Nullable ReleaseHandler releaseHandler;
+    private volatile @Nullable Preemption preemption;
+
+    /** Carries out {@link #requestRelease}. */
+    public interface ReleaseHandler {
+        void requestRelease(boolean mayRestart);
+    }
+
+    private record Preemption(long firstRequestNanos, long lastRequestNanos) {}
 
     QueryTask(QueryScheduler scheduler, boolean hasFreshnessLimit, QueryOwner owner) {
         this.scheduler = scheduler;
@@ -97,6 +106,7 @@ public final class QueryTask implements MemoryHolder {
         this.owner = owner;
         roleMemory = scheduler.getRoleMemory(owner);
         memory = roleMemory.getPool().createUnlimitedChild();
+        spillPool = roleMemory.getSpillPool().createUnlimitedChild();
     }
 
     @Override
@@ -118,8 +128,37 @@ public final class QueryTask implements MemoryHolder {
     }
 
     @Override
-    public boolean hasOutput() {
-        return hasOutput;
+    public MemoryPool getSpillPool() {
+        return spillPool;
+    }
+
+    /** Without a handler, a preempted task is cancelled. */
+    public void setReleaseHandler(ReleaseHandler handler) {
+        releaseHandler = handler;
+    }
+
+    @Override
+    public void requestRelease(boolean mayRestart) {
+        if (mayRestart) {
+            long preemptedNanos = Math.max(0, getPreemptedNanos());
+            long nowNanos = System.nanoTime();
+            preemption = new Preemption(nowNanos - preemptedNanos, nowNanos);
+        }
+        ReleaseHandler handler = releaseHandler;
+        if (handler != null) {
+            handler.requestRelease(mayRestart);
+        } else if (mayRestart) {
+            cancel(MemoryWait.createPreemption());
+        }
+    }
+
+    @Override
+    public long getPreemptedNanos() {
+        Preemption current = preemption;
+        long nowNanos = System.nanoTime();
+        return current == null || nowNanos - current.lastRequestNanos > MemoryWait.RELEASE_REQUEST_NANOS
+                ? -1
+                : nowNanos - current.firstRequestNanos;
     }
 
     @Override
@@ -184,7 +223,6 @@ public final class QueryTask implements MemoryHolder {
     }
 
     /** Makes the task's threads throw {@code cause} when they next yield or wait. The first cause stays. */
-    @Override
     public void cancel(LivemirrorException cause) {
         synchronized (waitingThreads) {
             if (cancellation == null) {
@@ -334,9 +372,6 @@ public final class QueryTask implements MemoryHolder {
      */
     public void waitForConsumer(long batchBytes, BooleanSupplier condition) {
         markStreaming();
-        if (!hasOutput) {
-            hasOutput = true;
-        }
         if (condition.getAsBoolean()) {
             return;
         }

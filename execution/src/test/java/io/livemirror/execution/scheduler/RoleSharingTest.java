@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.thread.ResourceShare;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.QueryOwner;
+import io.livemirror.execution.memory.SpillFile;
+import io.livemirror.execution.memory.SpillSpace;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +25,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** How roles share a node's CPU time and query memory. */
 @Timeout(120)
@@ -131,6 +136,37 @@ final class RoleSharingTest {
         CompletableFuture<Void> largeResult = startHolding(large, 80, _ -> large.waitUntil(() -> false));
         assertThat(startHolding(createTask(2), 30, _ -> {})).succeedsWithin(TIMEOUT);
         assertThatThrownBy(largeResult::join).hasMessageContaining("more than its share");
+    }
+
+    @Test
+    void roleFailsOnlyIfItsOwnSpillFilesExceedTheLimit(@TempDir Path directory) {
+        SpillSpace space = new SpillSpace(directory, 100_000, DiskSpace.UNLIMITED);
+        try (QueryScheduler spilling = new QueryScheduler(1, memory, space.getPool())) {
+            CompletableFuture<Void> largeResult = startSpilling(spilling, space, 1, 95_000);
+            waitUntil(() -> space.getUsedBytes() == 95_000);
+            CompletableFuture<Void> smallResult = startSpilling(spilling, space, 2, 30_000);
+            assertThatThrownBy(largeResult::join).hasMessageContaining("more than its share");
+            waitUntil(() -> space.getUsedBytes() == 30_000);
+            assertThatThrownBy(startSpilling(spilling, space, 2, 80_000)::join).hasMessageContaining("spill_limit");
+            CompletableFuture<Void> waitingResult = startSpilling(spilling, space, 3, 80_000);
+            waitUntil(() -> spilling.memoryWaiterCount.get() == 1);
+            assertThat(List.of(smallResult, waitingResult)).noneMatch(CompletableFuture::isDone);
+            tasks.get(1).cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "cancelled"));
+            waitUntil(() -> space.getUsedBytes() == 80_000);
+        }
+    }
+
+    /** Starts a task that keeps a spill file of {@code byteCount} bytes until it is cancelled. */
+    private CompletableFuture<Void> startSpilling(
+            QueryScheduler spilling, SpillSpace space, int roleId, int byteCount) {
+        QueryTask task = spilling.createTask(false, createOwner(roleId));
+        tasks.add(task);
+        return startHolding(task, 0, _ -> {
+            try (SpillFile file = new SpillFile(space, task.getSpillPool())) {
+                file.appendBytes(new byte[byteCount]);
+                task.waitUntil(() -> false);
+            }
+        });
     }
 
     @Test

@@ -1,0 +1,65 @@
+package io.livemirror.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.livemirror.cluster.snapshot.SnapshotOptions;
+import io.livemirror.core.thread.ResourceShare;
+import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.memory.MemoryReservation;
+import io.livemirror.execution.memory.QueryOwner;
+import io.livemirror.execution.scheduler.QueryTask;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Another role needs the memory of a cursor that has returned rows. */
+final class PreemptionTest extends QueryTestBase {
+    private static final int ROW_COUNT = 30_000;
+    private static final long CURSOR_START_MICROS = 2;
+
+    private static QueryOwner createOwner(int roleId, long startMicros) {
+        return new QueryOwner(new ResourceShare(1, 0, 100, roleId), 100, false, startMicros, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "2, 3", "3, 3"})
+    void idleCursorReleasesItsMemoryAndReturnsEachRowOnce(int nodeId, long waiterStartMicros)
+            throws InterruptedException {
+        cluster.raiseFeatureLevel();
+        cluster.insertRows(1000, ROW_COUNT, 400);
+        QueryService gateway = cluster.services.get(1);
+        QueryService service = cluster.services.get(nodeId);
+        try (QueryResult cursor = gateway.startQuery(new QueryRequest(
+                ALL_ROWS,
+                cluster.getCatalog(),
+                EvaluationContext.UTC,
+                _ -> List.of(),
+                SnapshotOptions.DEFAULT,
+                _ -> ROW_COUNT,
+                null,
+                false,
+                0,
+                0,
+                false,
+                0,
+                createOwner(1, CURSOR_START_MICROS)))) {
+            cursor.waitForSnapshot();
+            waitUntil(() -> service.getReservedMemoryBytes() > 300 << 10);
+
+            QueryTask waiter = service.getNode().scheduler().createTask(false, createOwner(2, waiterStartMicros));
+            Runnable reserveAllMemory = () -> {
+                try (MemoryReservation reservation = waiter.getMemory().createReservation()) {
+                    reservation.resize((long) (0.9 * service.getMemoryPool().getLimitBytes()), "a test");
+                }
+            };
+
+            assertThat(CompletableFuture.runAsync(reserveAllMemory, waiter::start))
+                    .succeedsWithin(Duration.ofSeconds(60));
+            assertThat(gateway.getSpilledBytes()).isPositive();
+            assertIdRange(cursor, 3 * ROW_COUNT);
+        }
+        waitUntil(() -> gateway.getSpilledBytes() == 0);
+    }
+}
