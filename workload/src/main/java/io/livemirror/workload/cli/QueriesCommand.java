@@ -1,5 +1,6 @@
 package io.livemirror.workload.cli;
 
+import io.livemirror.workload.suite.StarData;
 import io.livemirror.workload.suite.SuiteData;
 import io.livemirror.workload.suite.SuiteQuery;
 import io.livemirror.workload.suite.WebData;
@@ -22,14 +23,23 @@ public final class QueriesCommand extends SuiteCommand {
             description = "Runs a third suite of longer queries, for which the engine has been tuned little.")
     boolean runsExtraSuite;
 
+    @Option(
+            names = "--star",
+            description = "Runs 30 reports on a star schema, which has 2.8 million rows at scale factor 1.")
+    boolean runsStarSuite;
+
     @Override
     SuiteData createData() {
-        return new WebData(scaleFactor);
+        return runsStarSuite ? new StarData(scaleFactor) : new WebData(scaleFactor);
     }
 
     @Override
     List<SuiteQuery> readQueries() throws IOException {
         WorkloadOptions.checkOption(!(runsHoldoutSuite && runsExtraSuite), "--holdout and --extra exclude each other");
+        if (runsStarSuite) {
+            WorkloadOptions.checkOption(!runsHoldoutSuite && !runsExtraSuite, "--star excludes --holdout and --extra");
+            return SuiteQuery.readQueries("star.sql");
+        }
         return SuiteQuery.readQueries(runsHoldoutSuite ? "holdout.sql" : runsExtraSuite ? "extra.sql" : "main.sql");
     }
 }

@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
  * @param runCount the timed runs of each query, of which the median counts
  */
 public record SuiteBenchmark(SuiteData data, List<SuiteQuery> queries, int runCount, PrintStream progress) {
-    /** One query's median time and its rows. */
-    public record Measurement(double milliseconds, List<List<String>> rows) {}
+    /** One query's median time, its time in the first warm-up pass, and its rows. */
+    public record Measurement(double milliseconds, double firstMilliseconds, List<List<String>> rows) {}
 
     /** Untimed passes over all queries, which fill caches and let the JVM compile. */
     private static final int WARM_UP_PASS_COUNT = 2;
@@ -80,30 +80,41 @@ public record SuiteBenchmark(SuiteData data, List<SuiteQuery> queries, int runCo
                 "geometric_mean_time_ratio",
                 Math.exp(Arrays.stream(ratios).map(Math::log).average().orElseThrow()));
         report.putFigure("worst_time_ratio", Arrays.stream(ratios).max().orElseThrow());
+        report.putFigure(
+                "first_pass_time_ratio",
+                cluster.stream().mapToDouble(Measurement::firstMilliseconds).sum()
+                        / cluster.stream()
+                                .mapToDouble(Measurement::milliseconds)
+                                .sum());
         return report;
     }
 
     private List<Measurement> measureQueries(Connection connection, Function<SuiteQuery, String> dialect)
             throws SQLException {
-        double[][] milliseconds = new double[queries.size()][runCount];
+        double[][] milliseconds = new double[queries.size()][WARM_UP_PASS_COUNT + runCount];
         List<List<List<String>>> answers = new ArrayList<>();
-        for (int pass = -WARM_UP_PASS_COUNT; pass < runCount; pass++) {
+        for (int pass = 0; pass < WARM_UP_PASS_COUNT + runCount; pass++) {
             answers.clear();
             for (int index = 0; index < queries.size(); index++) {
                 String sql = dialect.apply(queries.get(index));
                 long startNanos = System.nanoTime();
                 answers.add(ResultReader.queryRows(connection, sql));
-                milliseconds[index][Math.max(pass, 0)] = (System.nanoTime() - startNanos) / 1e6;
+                milliseconds[index][pass] = (System.nanoTime() - startNanos) / 1e6;
                 progress.printf(
                         "%s%.0f",
-                        index == 0 ? (pass < 0 ? "Warm-up" : "Run") + " times in ms: " : " ",
-                        milliseconds[index][Math.max(pass, 0)]);
+                        index == 0 ? (pass < WARM_UP_PASS_COUNT ? "Warm-up" : "Run") + " times in ms: " : " ",
+                        milliseconds[index][pass]);
             }
             progress.println();
         }
         return IntStream.range(0, queries.size())
                 .mapToObj(index -> new Measurement(
-                        Arrays.stream(milliseconds[index]).sorted().toArray()[runCount / 2], answers.get(index)))
+                        Arrays.stream(milliseconds[index])
+                                .skip(WARM_UP_PASS_COUNT)
+                                .sorted()
+                                .toArray()[runCount / 2],
+                        milliseconds[index][0],
+                        answers.get(index)))
                 .toList();
     }
 
