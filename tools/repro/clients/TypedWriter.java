@@ -54,6 +54,7 @@ public final class TypedWriter {
             for (int index = 0; index < 4; index++) {
                 tables.add(new Table(client.getTable(source + "_" + index), new ArrayList<>(), new HashMap<>()));
             }
+            System.out.println("ready");
             while (System.currentTimeMillis() < deadlineMillis) {
                 for (int count = 0; count < 12; count++) {
                     commitMicros = Math.max(commitMicros + 2, System.currentTimeMillis() * 1000);

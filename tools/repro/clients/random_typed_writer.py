@@ -39,6 +39,8 @@ def main() -> tuple[bool, str]:
         writer = subprocess.Popen(
             [JAVA, f"@{HOME}/bin/jvm.options", "-Xmx1g", "-cp", class_path, Path(__file__).with_name("TypedWriter.java"),
              ingest_addresses, url, "shard", str(SEED), str(DURATION_SECONDS)], stdout=subprocess.PIPE, text=True)
+        # The model has no defaults, so the writer must fetch its definitions before a migration adds one.
+        require(writer.stdout.readline() == "ready\n", "set-up failed: the writer did not fetch its definitions")
         deadline = time.monotonic() + DURATION_SECONDS
         statements = [f"ALTER TABLE shard_{index} {action}" for index in range(len(KEY_TYPES)) for action in MIGRATIONS]
         generator.shuffle(statements)
