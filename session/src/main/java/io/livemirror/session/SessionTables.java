@@ -34,6 +34,8 @@ final class SessionTables implements AutoCloseable {
     private final FileLease lease;
     private Map<Integer, WritableTable> temporaryTables = Map.of();
     private @Nullable Workspaces snapshot;
+    /** The storage ids of the tables with ON COMMIT DROP. */
+    private final Set<String> transactionTableIds = new HashSet<>();
 
     SessionTables(SqlEnvironment environment, SessionMemory memory) {
         this.memory = memory;
@@ -63,6 +65,19 @@ final class SessionTables implements AutoCloseable {
     void setTemporaryTables(Map<Integer, WritableTable> tables) {
         temporaryTables = Map.copyOf(tables);
         setSnapshot(snapshot);
+    }
+
+    void dropAfterTransaction(WritableTable table) {
+        transactionTableIds.add(table.storageId());
+    }
+
+    void dropTransactionTables() {
+        if (!transactionTableIds.isEmpty()) {
+            Map<Integer, WritableTable> tables = new HashMap<>(temporaryTables);
+            tables.values().removeIf(table -> transactionTableIds.contains(table.storageId()));
+            transactionTableIds.clear();
+            setTemporaryTables(tables);
+        }
     }
 
     boolean hasSnapshot() {

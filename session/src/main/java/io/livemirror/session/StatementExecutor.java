@@ -194,6 +194,7 @@ final class StatementExecutor {
         boolean isInBlock = mode.isInScriptBlock() || state.transaction.isExplicit();
         return switch (statement) {
             case Statement.VacuumFull vacuum -> new VacuumCommand(state, queries).runVacuum(vacuum);
+            case Statement.Maintenance maintenance -> new VacuumCommand(state, queries).runMaintenance(maintenance);
             case Statement.CopyTo copy -> runCopy(portal, copy);
             case DefinitionStatement.CreateSnapshot create ->
                 new SnapshotCreation(state, queries, writes).createSnapshot(create);

@@ -11,6 +11,7 @@ import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
@@ -164,9 +165,19 @@ final class TableWrite implements AutoCloseable {
         return changedRowCount;
     }
 
-    /** Checks the existing rows against the unique keys, and makes the transaction conflict with any other change of them. */
+    /** Checks the existing rows against the constraints, and makes the transaction conflict with any other change of them. */
     void checkAllRows() {
         addChange(table.files(), true);
+        state.transaction.tables.retainFiles(table);
+        TableSchema schema = table.getSchema();
+        for (TableFile file : table.files()) {
+            ThreadBudget.checkCancellation();
+            for (ColumnSchema column : schema.columns()) {
+                if (!column.nullable() && state.service.environment.tableFiles().containsNull(file, column)) {
+                    throw TableFileWriter.createNullViolation(schema, column);
+                }
+            }
+        }
         new UniqueKeyCheck(state, table).checkFiles(table.files());
     }
 

@@ -343,6 +343,7 @@ final class Transaction {
 
     private void reset() {
         discardSnapshot();
+        tables.dropTransactionTables();
         if (!objects.hasPortals()) {
             tables.releaseFiles();
         }

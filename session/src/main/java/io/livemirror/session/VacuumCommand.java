@@ -21,10 +21,19 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Runs VACUUM FULL, and tells the client what it waits for. */
+/** Runs VACUUM and ANALYZE. VACUUM FULL tells the client what it waits for. */
 record VacuumCommand(SessionState state, QueryRunner queries) {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long NOTICE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    String runMaintenance(Statement.Maintenance statement) {
+        if (statement.isVacuum()) {
+            state.transaction.requireNoBlock("VACUUM");
+        }
+        Catalog catalog = state.transaction.prepareDefinition();
+        statement.tables().forEach(name -> getRelation(catalog, name));
+        return statement.isVacuum() ? "VACUUM" : "ANALYZE";
+    }
 
     String runVacuum(Statement.VacuumFull vacuum) {
         state.transaction.requireNoBlock("VACUUM");
@@ -91,12 +100,16 @@ record VacuumCommand(SessionState state, QueryRunner queries) {
         return new ErasureScope(names.isEmpty(), tableIds, 0, fileTags);
     }
 
-    private int resolveTable(Catalog catalog, QualifiedName name) {
+    private Relation getRelation(Catalog catalog, QualifiedName name) {
         Relation relation = state.getSearchPath().findRelation(catalog, name.schemaName(), name.name());
         if (relation == null) {
             throw new LivemirrorException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
         }
-        if (!(relation instanceof Relation.MirroredTable table)
+        return relation;
+    }
+
+    private int resolveTable(Catalog catalog, QualifiedName name) {
+        if (!(getRelation(catalog, name) instanceof Relation.MirroredTable table)
                 || table.schema().id() >= WritableTable.FIRST_TEMPORARY_ID) {
             throw LivemirrorException.createUnsupported(
                     "VACUUM FULL of \"%s\", which is not a persistent table,".formatted(name));

@@ -69,13 +69,50 @@ final class WriteExecutor {
         if (statement instanceof DefinitionStatement.AlterTable) {
             new RetypedKeyCheck(state).checkChange(change);
         }
+        Catalog before = state.transaction.getNewestCatalog();
         state.transaction.addDefinition(change, state::sendNotice);
-        if (statement instanceof DefinitionStatement.CreateIndex index && index.isUnique()) {
-            try (TableWrite write = openWrite(resolveTable(index.table()), Set.of())) {
-                write.checkAllRows();
-            }
+        switch (statement) {
+            case DefinitionStatement.CreateIndex index
+            when index.isUnique() -> checkAllRows(resolveTable(index.table()));
+            case DefinitionStatement.AlterTable alter when alter.addsConstraint() -> checkAlteredTable(alter.name());
+            case DefinitionStatement.CreateTable create
+            when create.isDroppedAtCommit() -> scheduleDrop(findNewTable(before, state.transaction.getNewestCatalog()));
+            default -> {}
         }
         return change.commandTag();
+    }
+
+    /** Does nothing if IF EXISTS has skipped the statement. */
+    private void checkAlteredTable(QualifiedName name) {
+        if (state.getSearchPath().findRelation(state.transaction.getNewestCatalog(), name.schemaName(), name.name())
+                != null) {
+            checkAllRows(resolveTable(name));
+        }
+    }
+
+    private void checkAllRows(WritableTable table) {
+        try (TableWrite write = openWrite(table, Set.of())) {
+            write.checkAllRows();
+        }
+    }
+
+    /** Applies ON COMMIT DROP to {@code table}, which is null if IF NOT EXISTS has skipped the statement. */
+    private void scheduleDrop(@Nullable WritableTable table) {
+        if (table == null) {
+            return;
+        }
+        if (!table.isTemporary()) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+        }
+        state.transaction.tables.dropAfterTransaction(table);
+    }
+
+    private static @Nullable WritableTable findNewTable(Catalog before, Catalog after) {
+        return after.getWorkspaces()
+                .findTable(table -> !before.getWorkspaces()
+                        .tables()
+                        .containsKey(table.getSchema().id()));
     }
 
     /** Returns the command tag. */
@@ -126,15 +163,14 @@ final class WriteExecutor {
         Catalog before = state.transaction.getNewestCatalog();
         CatalogEditor trial = new CatalogEditor(before);
         change.edit().apply(trial, _ -> {});
-        WritableTable table = trial.getCatalog()
-                .getWorkspaces()
-                .findTable(candidate -> !before.getWorkspaces()
-                        .tables()
-                        .containsKey(candidate.getSchema().id()));
+        WritableTable table = findNewTable(before, trial.getCatalog());
         if (table == null) {
             state.sendNotice("relation \"%s\" already exists, skipping"
                     .formatted(create.query().name().name()));
             return change.commandTag();
+        }
+        if (create.isDroppedAtCommit()) {
+            scheduleDrop(table);
         }
         if (!create.withData()) {
             state.transaction.addDefinition(change, state::sendNotice);

@@ -5,6 +5,7 @@ import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.encoding.ColumnAdapter;
 import io.livemirror.core.encoding.ColumnStatistics;
+import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.libc.ThreadPriority;
@@ -23,6 +24,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** One node's access to the files of writable tables. Thread-safe. */
 public final class TableFileStore implements AutoCloseable {
@@ -93,6 +95,14 @@ public final class TableFileStore implements AutoCloseable {
             }
         }
         return statistics;
+    }
+
+    public boolean containsNull(TableFile file, ColumnSchema column) {
+        try (RowGroupReader reader = openFiles.openReader(file, 0)) {
+            EncodedColumn values = ColumnAdapter.adaptColumn(reader.findColumn(column.id()), column, file.rowCount());
+            return values.getStatistics().hasNulls()
+                    && IntStream.range(0, file.rowCount()).anyMatch(values::isNull);
+        }
     }
 
     @Override

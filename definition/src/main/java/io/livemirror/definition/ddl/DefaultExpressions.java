@@ -43,12 +43,17 @@ final class DefaultExpressions {
             }
             return null;
         }
+        return formatDefault(column.name(), node, Objects.requireNonNull(column.defaultSql()), type, context);
+    }
+
+    /** {@code sql} is the text of {@code node}. */
+    static String formatDefault(
+            String columnName, ExpressionNode node, String sql, DataType type, EvaluationContext context) {
         Expression value = ConstantBinder.bindConstant(node, type);
         if (ExpressionProperties.isVolatile(value)) {
             throw LivemirrorException.createUnsupported(
-                    "a volatile function in the default of column \"" + column.name() + "\"");
+                    "a volatile function in the default of column \"" + columnName + "\"");
         }
-        String sql = Objects.requireNonNull(column.defaultSql());
         // Only these types round a string while they read it.
         if ((type.kind() == TypeKind.REAL || type.kind() == TypeKind.INTERVAL)
                 && node instanceof ExpressionNode.Constant constant
@@ -63,7 +68,7 @@ final class DefaultExpressions {
             if (Set.copyOf(values).size() > 1
                     || (!values.contains(text) && Collections.frequency(texts, text) > values.size())) {
                 throw LivemirrorException.createUnsupported(
-                        "one string constant with several types in the default of column \"" + column.name() + "\"");
+                        "one string constant with several types in the default of column \"" + columnName + "\"");
             }
             return values.getFirst();
         });

@@ -113,7 +113,7 @@ public final class DefinitionCompiler {
         WritableTableStatements writableTables = new WritableTableStatements(searchPath, context, role);
         return switch (statement) {
             case CreateTable create
-            when writableTables.isWritable(create, catalog) -> writableTables.compileCreate(create);
+            when writableTables.isWritable(create, catalog) -> writableTables.compileCreate(create, catalog);
             case CreateResultTable create -> writableTables.compileCreate(create);
             case AlterTable alter
             when WritableTableStatements.findTable(catalog, searchPath, alter.name()) != null ->

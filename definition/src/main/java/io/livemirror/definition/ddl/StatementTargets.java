@@ -183,6 +183,8 @@ public final class StatementTargets {
                     case AlterColumnType change -> List.of(change.columnName());
                     case DropNotNull drop -> List.of(drop.columnName());
                     case SetDefault set -> List.of(set.columnName());
+                    case DefinitionStatement.SetNotNull set -> List.of(set.columnName());
+                    case DefinitionStatement.AddKey key -> key.columnNames();
                     case SetShardKey set -> set.columnNames();
                     case AddColumn _,
                             RenameTable _,

@@ -208,6 +208,22 @@ public final class TableEditor {
         replaceColumn(column, columnName, column.type(), true);
     }
 
+    /** The caller checks the existing rows. */
+    void setNotNull(String columnName) {
+        ColumnSchema column = getColumn(columnName);
+        replaceColumn(column, columnName, column.type(), false);
+    }
+
+    /** The caller checks the existing rows. */
+    void addPrimaryKey(List<String> columnNames) {
+        if (!keyColumnIds.isEmpty()) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"%s\" are not allowed".formatted(name));
+        }
+        redefineKey(resolveKey(columnNames));
+    }
+
     /** Gives the columns {@code columnIds} that order, within the positions that they have. */
     public void reorderColumns(List<Integer> columnIds) {
         TableSchema schema = buildSchema(0);

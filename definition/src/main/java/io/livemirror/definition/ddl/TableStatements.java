@@ -58,6 +58,9 @@ final class TableStatements {
     }
 
     CatalogChange compileCreate(CreateTable create) {
+        if (create.like() != null || create.isDroppedAtCommit()) {
+            throw LivemirrorException.createUnsupported("LIKE or ON COMMIT DROP in a mirrored table");
+        }
         List<ColumnSchema> columns = create.columns().stream()
                 .map(column -> resolveColumn(column, true))
                 .toList();
@@ -135,9 +138,12 @@ final class TableStatements {
             case AlterColumnType change ->
                 table.alterColumnType(change.columnName(), ConstantBinder.resolveType(change.type()));
             case DropNotNull drop -> table.dropNotNull(drop.columnName());
+            case DefinitionStatement.SetNotNull _, DefinitionStatement.AddKey _ ->
+                throw LivemirrorException.createUnsupported("adding a constraint to a mirrored table");
             case SetDefault set -> {
                 if (!isComputed(set.value(), table.getColumn(set.columnName()).type())) {
-                    throw LivemirrorException.createUnsupported("ALTER COLUMN ... SET DEFAULT with a constant");
+                    throw LivemirrorException.createUnsupported(
+                            "setting a constant default, or dropping one, in a mirrored table");
                 }
                 requireLevel3(editor.getCatalog(), "SET DEFAULT");
                 table.setComputedDefault(set.columnName());

@@ -12,11 +12,13 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.definition.relation.Constants;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.DefinitionStatement.AddColumn;
+import io.livemirror.sql.ast.DefinitionStatement.AddKey;
 import io.livemirror.sql.ast.DefinitionStatement.AlterColumnType;
 import io.livemirror.sql.ast.DefinitionStatement.AlterTable;
 import io.livemirror.sql.ast.DefinitionStatement.ColumnDefinition;
@@ -28,6 +30,8 @@ import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
 import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
 import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
 import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
+import io.livemirror.sql.ast.DefinitionStatement.SetDefault;
+import io.livemirror.sql.ast.DefinitionStatement.SetNotNull;
 import io.livemirror.sql.ast.DefinitionStatement.SetQuota;
 import io.livemirror.sql.ast.DefinitionStatement.TableAction;
 import io.livemirror.sql.ast.QualifiedName;
@@ -76,13 +80,20 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
                 || catalog.getAccess().getNamespace(schemaName).isWorkspace();
     }
 
-    CatalogChange compileCreate(CreateTable create) {
+    CatalogChange compileCreate(CreateTable create, Catalog catalog) {
         if (create.hasCheckOrForeignKey() || !create.shardKey().isEmpty()) {
             throw LivemirrorException.createUnsupported(
                     "a CHECK constraint, a foreign key or a shard key on a writable table");
         }
-        List<ColumnSchema> columns = new ArrayList<>();
-        Map<Integer, String> defaultExpressions = new HashMap<>();
+        TableTemplate template = create.like() == null
+                ? TableTemplate.EMPTY
+                : TableTemplate.resolveLike(create.like(), catalog, searchPath, role);
+        if (!template.primaryKey().isEmpty() && !create.primaryKey().isEmpty()) {
+            throw new LivemirrorException(SqlState.INVALID_TABLE_DEFINITION, "multiple primary keys are not allowed");
+        }
+        List<String> primaryKey = create.primaryKey().isEmpty() ? template.primaryKey() : create.primaryKey();
+        List<ColumnSchema> columns = new ArrayList<>(template.columns());
+        Map<Integer, String> defaultExpressions = new HashMap<>(template.defaultExpressions());
         for (ColumnDefinition column : create.columns()) {
             columns.add(new TableStatements(searchPath, context).resolveColumn(column, true));
             // Column ids count from 1.
@@ -97,12 +108,20 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
             if (isNameFree(editor.getCatalog(), schemaName, create.name().name(), create.ifNotExists(), notices)) {
                 WritableTable table = new WritableTable(
                         storageId,
-                        defineTable(editor, schemaName, create.name().name(), columns, create.primaryKey()),
+                        defineTable(editor, schemaName, create.name().name(), columns, primaryKey),
                         defaultExpressions,
                         List.of(),
                         0,
                         List.of());
                 editor.putWritableTable(table);
+                for (TableTemplate.Index index : template.indexes()) {
+                    table = IndexStatements.addIndex(
+                            editor,
+                            table,
+                            new CreateIndex(null, index.isUnique(), false, create.name(), index.columnNames()),
+                            index.isUnique() ? "key" : "idx",
+                            notices);
+                }
                 for (List<String> key : create.uniqueKeys()) {
                     table = IndexStatements.addIndex(
                             editor, table, new CreateIndex(null, true, false, create.name(), key), "key", notices);
@@ -159,21 +178,35 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
             }
             TableEditor tableEditor = TableEditor.alterTable(table);
             Map<Integer, String> defaultExpressions = new HashMap<>(table.defaultExpressions());
+            List<AddKey> uniqueKeys = new ArrayList<>();
             for (TableAction action : alter.actions()) {
                 if (!isSupported(action, table, tableEditor)) {
                     throw LivemirrorException.createUnsupported(
                             "this action of ALTER TABLE on \"" + alter.name() + "\"");
                 }
-                if (action instanceof AddColumn add
-                        && !tableEditor.hasColumn(add.column().name())) {
-                    addColumn(add.column(), tableEditor, defaultExpressions);
-                } else {
-                    tables.applyAction(action, tableEditor, editor, notices);
+                switch (action) {
+                    case AddColumn add
+                    when !tableEditor.hasColumn(add.column().name()) ->
+                        addColumn(add.column(), tableEditor, defaultExpressions);
+                    case SetDefault set -> setDefault(set, tableEditor.getColumn(set.columnName()), defaultExpressions);
+                    case SetNotNull set -> tableEditor.setNotNull(set.columnName());
+                    case AddKey key when key.isPrimary() -> tableEditor.addPrimaryKey(key.columnNames());
+                    case AddKey key -> uniqueKeys.add(key);
+                    default -> tables.applyAction(action, tableEditor, editor, notices);
                 }
             }
             requireColumn(tableEditor.getColumns());
-            editor.putWritableTable(
-                    table.withDefaultExpressions(defaultExpressions).withDefinition(tableEditor.build()));
+            WritableTable altered =
+                    table.withDefaultExpressions(defaultExpressions).withDefinition(tableEditor.build());
+            editor.putWritableTable(altered);
+            for (AddKey key : uniqueKeys) {
+                altered = IndexStatements.addIndex(
+                        editor,
+                        altered,
+                        new CreateIndex(key.name(), true, false, alter.name(), key.columnNames()),
+                        "key",
+                        notices);
+            }
             // A view follows a rename, because it refers to ids.
             if (!alter.actions().stream()
                     .allMatch(action -> action instanceof RenameTable || action instanceof RenameColumn)) {
@@ -191,6 +224,13 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
         String valueText = sql == null ? null : tables.formatValue(SqlParser.parseDefault(sql), type);
         table.addColumn(new ColumnSchema(0, column.name(), type, !column.notNull(), valueText));
         defaultExpressions.compute(table.getColumn(column.name()).id(), (_, _) -> sql);
+    }
+
+    /** A default of NULL is stored too, because a row without a value has the column's {@code defaultText}. */
+    private void setDefault(SetDefault set, ColumnSchema column, Map<Integer, String> defaultExpressions) {
+        String sql = DefaultExpressions.formatDefault(column.name(), set.value(), set.sql(), column.type(), context);
+        Constants.evaluateExpression(ConstantBinder.bindConstant(SqlParser.parseDefault(sql), column.type()), context);
+        defaultExpressions.put(column.id(), sql);
     }
 
     static CatalogChange compileQuota(SetQuota statement) {
@@ -215,8 +255,14 @@ record WritableTableStatements(SearchPath searchPath, EvaluationContext context,
                         || to.getCategory() == 'N'
                         || Set.of(TypeKind.TEXT, TypeKind.VARCHAR).containsAll(List.of(from, to));
             }
-            case DropColumn _, RenameColumn _, DropNotNull _, RenameTable _, DefinitionStatement.SetRowSecurity _ ->
-                true;
+            case DropColumn _,
+                    RenameColumn _,
+                    DropNotNull _,
+                    RenameTable _,
+                    SetDefault _,
+                    SetNotNull _,
+                    AddKey _,
+                    DefinitionStatement.SetRowSecurity _ -> true;
             default -> false;
         };
     }

@@ -10,8 +10,12 @@ import io.livemirror.catalog.Workspaces;
 import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.sql.ast.ExpressionNode.Constant;
+import io.livemirror.sql.ast.ExpressionNode.ConstantKind;
+import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.pgcatalog.DatabaseMetadata;
 import io.livemirror.sql.pgcatalog.PgCatalog;
 import io.livemirror.sql.pgcatalog.RelationMetadata;
@@ -90,13 +94,16 @@ public final class MetadataCache {
     }
 
     private static RelationMetadata describeTable(Catalog catalog, TableSchema table, AccessLists access) {
+        WritableTable writable = catalog.getWorkspaces().tables().get(table.id());
         List<Attribute> attributes = table.columns().stream()
-                .map(column -> new Attribute(column.name(), column.type(), column.nullable(), column.defaultText()))
+                .map(column -> writable == null
+                        ? new Attribute(column.name(), column.type(), column.nullable(), column.defaultText())
+                        : describeWritableColumn(
+                                column, writable.defaultExpressions().getOrDefault(column.id(), "NULL")))
                 .toList();
         List<Integer> keyNumbers = Arrays.stream(table.findKeyColumnIndexes())
                 .mapToObj(index -> index + 1)
                 .toList();
-        WritableTable writable = catalog.getWorkspaces().tables().get(table.id());
         RowSecurity security = catalog.getAccess().getRowSecurity(table.id());
         ViewDefinition query = writable == null ? null : catalog.views().get(writable.viewId());
         List<RelationMetadata.Index> indexes = catalog.listIndexes(table.id()).stream()
@@ -119,6 +126,7 @@ public final class MetadataCache {
                 query == null ? List.of() : listReferencedOids(query),
                 access.describeRelation(table.id()),
                 new RelationMetadata.Details(
+                        writable != null,
                         query != null,
                         collectComments(catalog, table.id(), id -> table.findColumnIndex(id) + 1),
                         indexes,
@@ -127,6 +135,19 @@ public final class MetadataCache {
                         security.policies().stream()
                                 .map(policy -> describePolicy(catalog, policy))
                                 .toList()));
+    }
+
+    private static Attribute describeWritableColumn(ColumnSchema column, String defaultSql) {
+        if (SqlParser.parseDefault(defaultSql) instanceof Constant constant
+                && (constant.kind() == ConstantKind.NULL || constant.kind() == ConstantKind.STRING)) {
+            return new Attribute(
+                    column.name(),
+                    column.type(),
+                    column.nullable(),
+                    constant.kind() == ConstantKind.NULL ? null : constant.text(),
+                    null);
+        }
+        return new Attribute(column.name(), column.type(), column.nullable(), null, defaultSql);
     }
 
     private static RelationMetadata.Policy describePolicy(Catalog catalog, RowSecurity.Policy policy) {
@@ -204,7 +225,13 @@ public final class MetadataCache {
                 listReferencedOids(view),
                 access.describeRelation(view.id()),
                 new RelationMetadata.Details(
-                        false, collectComments(catalog, view.id(), id -> id), List.of(), false, false, List.of()));
+                        false,
+                        false,
+                        collectComments(catalog, view.id(), id -> id),
+                        List.of(),
+                        false,
+                        false,
+                        List.of()));
     }
 
     private static DatabaseMetadata.Role describeRole(Catalog catalog, RoleDefinition role) {

@@ -1,5 +1,7 @@
 package io.livemirror.distribution.client;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.livemirror.distribution.fixture.Sql;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -60,6 +62,96 @@ class WritableTableTest {
                 ana: INSERT INTO missing VALUES (1)
                 ana2: SELECT * FROM a ORDER BY id
                 """);
+    }
+
+    @Test
+    void catalogDescribesWritableTables() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE described (id int DEFAULT 0, note text DEFAULT 'it''s', at timestamptz DEFAULT now(), is_new bool DEFAULT 'yes', plain int)
+                ana: ALTER TABLE described ADD author name DEFAULT CURRENT_USER; GRANT INSERT ON described TO bob
+                bob: SELECT column_name, column_default, is_updatable FROM information_schema.columns WHERE table_name = 'described' ORDER BY 1
+                bob: SELECT is_insertable_into FROM information_schema.tables WHERE table_name = 'described'
+                ana: SELECT has_column_privilege('described', 'id', 'UPDATE'), has_any_column_privilege('bob', 'described', 'select, insert'), has_column_privilege('bob', 'described', 'id', 'UPDATE'), has_database_privilege('livemirror', 'TEMP')
+                ana: SELECT split_part(item, '=', 1) FROM pg_class, unnest(relacl::text[]) item WHERE relname = 'described' ORDER BY 1
+                livemirror: CREATE SCHEMA listed AUTHORIZATION ana; GRANT USAGE ON SCHEMA listed TO bob
+                ana: SELECT item FROM pg_namespace, unnest(nspacl::text[]) item WHERE nspname = 'listed' ORDER BY 1
+                """);
+    }
+
+    @Test
+    void stagingTableCopiesADefinitionAndEndsWithItsTransaction() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE model (gone int, id int PRIMARY KEY, code text UNIQUE, amount numeric(5,1) NOT NULL DEFAULT 2.55); ALTER TABLE model DROP gone
+                ana: BEGIN; CREATE TEMP TABLE stage (LIKE model INCLUDING ALL, extra int DEFAULT 7) ON COMMIT DROP; INSERT INTO stage VALUES (1, 'a'); ANALYZE stage
+                ana: SAVEPOINT s; INSERT INTO stage VALUES (1, 'b')
+                ana: ROLLBACK TO s; INSERT INTO stage VALUES (2, 'a')
+                ana: ROLLBACK TO s; INSERT INTO model SELECT id, code, amount + extra FROM stage; DECLARE held CURSOR WITH HOLD FOR TABLE stage
+                ana: CREATE TEMP TABLE result (n) ON COMMIT DROP AS SELECT 1; CREATE TEMP TABLE kept ON COMMIT PRESERVE ROWS AS TABLE result; COMMIT
+                ana: TABLE stage
+                ana: TABLE result
+                ana: FETCH ALL held
+                ana: CLOSE held; CREATE TEMP TABLE IF NOT EXISTS kept (n int) ON COMMIT DROP
+                ana: TABLE kept
+                ana2: TABLE model
+                ana: CREATE TABLE persistent (n int) ON COMMIT DROP
+                ana: CREATE TABLE persistent ON COMMIT DROP AS SELECT 1
+                ana: CREATE TABLE bare (LIKE model INCLUDING ALL EXCLUDING INDEXES EXCLUDING DEFAULTS); INSERT INTO bare VALUES (1, 'a', 1), (1, 'a', 1)
+                ana: INSERT INTO bare VALUES (2)
+                ana: CREATE VIEW model_view AS SELECT code FROM model; CREATE TABLE from_view (LIKE model_view); INSERT INTO from_view VALUES ('x')
+                ana: CREATE TABLE twice (LIKE model, id int)
+                ana: CREATE TABLE twice (LIKE missing)
+                bob: CREATE TEMP TABLE denied (LIKE ana.model)
+                ana: VACUUM ANALYZE model (id), bare
+                ana: VACUUM (FULL false, ANALYZE) kept
+                ana: ANALYZE missing
+                ana: BEGIN; VACUUM model
+                ana: ROLLBACK; DROP TABLE kept
+                """);
+    }
+
+    @Test
+    void addedConstraintsCheckTheExistingRows() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE loaded AS SELECT n AS id, nullif(n, 70000)::text AS code, n / 2 AS half FROM generate_series(1, 90000) n; CREATE VIEW loaded_view AS TABLE loaded
+                ana: ALTER TABLE loaded ADD PRIMARY KEY (half)
+                ana: ALTER TABLE loaded ADD PRIMARY KEY (code)
+                ana: ALTER TABLE loaded ADD UNIQUE (half)
+                ana: ALTER TABLE loaded ALTER code SET NOT NULL
+                ana: ALTER TABLE loaded ADD late int, ALTER late SET NOT NULL
+                bob: ALTER TABLE ana.loaded ADD PRIMARY KEY (id)
+                ana: ALTER TABLE IF EXISTS missing ADD PRIMARY KEY (id)
+                ana: ALTER TABLE loaded ADD PRIMARY KEY (id), ADD CONSTRAINT one_code UNIQUE (code), ALTER half SET NOT NULL
+                ana: ALTER TABLE loaded ADD PRIMARY KEY (id, half)
+                ana2: INSERT INTO loaded VALUES (5, 'new', 1)
+                ana2: INSERT INTO loaded VALUES (0, '5', 1)
+                ana2: INSERT INTO loaded VALUES (0, 'new', NULL)
+                ana: DELETE FROM loaded WHERE code IS NULL; ALTER TABLE loaded ALTER code SET NOT NULL, ADD rank int DEFAULT 1
+                ana: ALTER TABLE loaded ALTER rank SET DEFAULT 'x'
+                ana: ALTER TABLE loaded ALTER rank SET DEFAULT 1 + 1; INSERT INTO loaded VALUES (-1, 'a', 0)
+                ana: ALTER TABLE loaded ALTER rank DROP DEFAULT; INSERT INTO loaded VALUES (-2, 'b', 0), (-3, 'c', 0); UPDATE loaded SET rank = DEFAULT WHERE id = 1
+                ana2: SELECT rank, count(*) FROM loaded GROUP BY 1 ORDER BY 1
+                ana: SELECT column_name, column_default, is_nullable FROM information_schema.columns WHERE table_name = 'loaded' ORDER BY 1
+                """);
+    }
+
+    @Test
+    void addedConstraintConflictsWithAConcurrentInsert() throws Exception {
+        try (Connection first = servers.cluster.connect(1);
+                Connection second = servers.cluster.connect(2)) {
+            for (String action : List.of("ALTER id SET NOT NULL", "ADD PRIMARY KEY (id)", "ADD UNIQUE (code)")) {
+                List<String> statements =
+                        List.of("ALTER TABLE ana.raced " + action, "INSERT INTO ana.raced VALUES (NULL, 1)");
+                for (List<String> order : List.of(statements, statements.reversed())) {
+                    Sql.execute(
+                            first,
+                            "DROP TABLE IF EXISTS ana.raced; CREATE TABLE ana.raced AS SELECT 1 AS id, 1 AS code");
+                    Sql.execute(first, "BEGIN; " + order.getFirst());
+                    Sql.execute(second, order.getLast());
+                    assertThatThrownBy(() -> Sql.execute(first, "COMMIT"))
+                            .hasMessageContaining("repeat the transaction");
+                }
+            }
+        }
     }
 
     @Test

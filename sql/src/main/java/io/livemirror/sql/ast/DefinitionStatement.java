@@ -43,6 +43,7 @@ public sealed interface DefinitionStatement extends Statement {
      *
      * @param primaryKey the key's column names, from a column or table constraint; empty if there is none
      * @param shardKey the column names of {@code SHARD KEY (...)}; empty if there is none
+     * @param like supplies the columns that precede {@code columns}
      */
     record CreateTable(
             QualifiedName name,
@@ -52,8 +53,13 @@ public sealed interface DefinitionStatement extends Statement {
             List<String> shardKey,
             boolean isTemporary,
             List<List<String>> uniqueKeys,
-            boolean hasCheckOrForeignKey)
+            boolean hasCheckOrForeignKey,
+            @Nullable LikeClause like,
+            boolean isDroppedAtCommit)
             implements DefinitionStatement {}
+
+    /** {@code LIKE source}, with what it includes. */
+    record LikeClause(QualifiedName source, boolean includesDefaults, boolean includesIndexes) {}
 
     /** The definition that {@code create} needs, once its query's {@code columns} are known. */
     record CreateResultTable(WriteStatement.CreateTableAs create, List<Relation.Column> columns)
@@ -77,7 +83,11 @@ public sealed interface DefinitionStatement extends Statement {
     /** {@code ALTER SCHEMA schemaName SET (quota = size)}. */
     record SetQuota(String schemaName, String size) implements DefinitionStatement {}
 
-    record AlterTable(QualifiedName name, boolean ifExists, List<TableAction> actions) implements DefinitionStatement {}
+    record AlterTable(QualifiedName name, boolean ifExists, List<TableAction> actions) implements DefinitionStatement {
+        public boolean addsConstraint() {
+            return actions.stream().anyMatch(action -> action instanceof AddKey || action instanceof SetNotNull);
+        }
+    }
 
     /** One action of ALTER TABLE. */
     sealed interface TableAction {}
@@ -92,7 +102,13 @@ public sealed interface DefinitionStatement extends Statement {
 
     record DropNotNull(String columnName) implements TableAction {}
 
-    record SetDefault(String columnName, ExpressionNode value) implements TableAction {}
+    record SetNotNull(String columnName) implements TableAction {}
+
+    /** {@code sql} is the text of {@code value}, which is NULL for DROP DEFAULT. */
+    record SetDefault(String columnName, ExpressionNode value, String sql) implements TableAction {}
+
+    /** ADD PRIMARY KEY or ADD UNIQUE. */
+    record AddKey(@Nullable String name, boolean isPrimary, List<String> columnNames) implements TableAction {}
 
     /** {@code SET SOURCE name MIGRATED AT SEQUENCE sequence}. */
     record SetSourceMigration(String sourceName, long sequence) implements TableAction {}

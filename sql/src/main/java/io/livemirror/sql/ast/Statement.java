@@ -10,6 +10,7 @@ public sealed interface Statement
                 Statement.Explain,
                 Statement.CopyTo,
                 Statement.VacuumFull,
+                Statement.Maintenance,
                 DefinitionStatement,
                 SessionStatement,
                 WriteStatement {
@@ -40,4 +41,7 @@ public sealed interface Statement
 
     /** VACUUM FULL of some mirrored tables, or of all if it names none. */
     record VacuumFull(List<QualifiedName> tables) implements Statement {}
+
+    /** ANALYZE, or VACUUM without FULL. The cluster does their work by itself, so they only check the names. */
+    record Maintenance(boolean isVacuum, List<QualifiedName> tables) implements Statement {}
 }

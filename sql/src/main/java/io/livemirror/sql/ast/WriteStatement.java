@@ -70,7 +70,8 @@ public sealed interface WriteStatement extends Statement {
             boolean isTemporary,
             boolean isMaterializedView,
             boolean ifNotExists,
-            boolean withData)
+            boolean withData,
+            boolean isDroppedAtCommit)
             implements WriteStatement {}
 
     /** REFRESH MATERIALIZED VIEW. */

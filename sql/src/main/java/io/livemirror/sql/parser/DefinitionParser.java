@@ -121,11 +121,13 @@ final class DefinitionParser {
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         QualifiedName name = tokens.readQualifiedName();
         boolean hasNameList = tokens.isAt("(")
+                && !tokens.isAt("(", ")")
                 && (tokens.peekToken(2).is(",") || tokens.peekToken(2).is(")"));
-        if (!isMaterializedView && !hasNameList && !tokens.isAt("as")) {
+        if (!isMaterializedView && !hasNameList && !tokens.isAt("as") && !tokens.isAt("on")) {
             return tables.parseCreateTable(name, ifNotExists, isTemporary);
         }
         List<String> columnNames = tokens.readOptionalColumnNames();
+        boolean isDroppedAtCommit = tables.parseCommitAction();
         if (!tokens.accept("as") || tokens.isAt("execute")) {
             throw tokens.createUnsupportedClause("CREATE TABLE ...");
         }
@@ -135,7 +137,8 @@ final class DefinitionParser {
         if (isMaterializedView && !withData) {
             throw tokens.createUnsupported("a materialized view WITH NO DATA");
         }
-        return new WriteStatement.CreateTableAs(query, isTemporary, isMaterializedView, ifNotExists, withData);
+        return new WriteStatement.CreateTableAs(
+                query, isTemporary, isMaterializedView, ifNotExists, withData, isDroppedAtCommit);
     }
 
     private DefinitionStatement parseComment() {

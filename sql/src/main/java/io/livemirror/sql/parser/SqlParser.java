@@ -2,6 +2,8 @@ package io.livemirror.sql.parser;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
 import io.livemirror.sql.ast.ExpressionNode;
 import io.livemirror.sql.ast.ParsedStatement;
 import io.livemirror.sql.ast.QualifiedName;
@@ -9,6 +11,7 @@ import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.ast.TypeName;
 import io.livemirror.sql.ast.WriteStatement;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,8 +34,7 @@ public final class SqlParser {
     private static final Pattern STALENESS_HINT =
             Pattern.compile("\\bmax_staleness\\b\\s*(?:\\(([^()]*)\\))?", Pattern.CASE_INSENSITIVE);
     private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
-            analyse analyze call checkpoint cluster do import listen load lock notify
-            reindex security vacuum""");
+            call checkpoint cluster do import listen load lock notify reindex security""");
 
     private final TokenStream tokens;
     private final Deque<Lexer.Hint> hints;
@@ -143,11 +145,10 @@ public final class SqlParser {
             return parseExplain();
         } else if (tokens.accept("copy")) {
             return parseCopy();
-        } else if (tokens.accept("vacuum", "full") || tokens.accept("vacuum", "(", "full", ")")) {
-            tokens.accept("verbose");
-            tokens.accept("analyze");
-            return new Statement.VacuumFull(
-                    tokens.isAtStatementEnd() ? List.of() : tokens.readList(tokens::readQualifiedName));
+        } else if (tokens.accept("vacuum")) {
+            return parseMaintenance(true);
+        } else if (tokens.acceptAny("analyze", "analyse")) {
+            return parseMaintenance(false);
         } else if (tokens.peekToken().isAnyOf(UNSUPPORTED_COMMANDS)) {
             throw tokens.createUnsupported(tokens.peekToken().text().toUpperCase(Locale.ROOT));
         }
@@ -161,6 +162,29 @@ public final class SqlParser {
             statement = new WriteParser(tokens, queries, this::consumeHints).parseStatement();
         }
         return statement == null ? parseSelectOrSubscription() : statement;
+    }
+
+    private Statement parseMaintenance(boolean isVacuum) {
+        Map<String, String> options = tokens.isAt("(") ? parseOptions() : Map.of();
+        for (String name : options.keySet()) {
+            if (!(isVacuum ? Set.of("full", "freeze", "verbose", "analyze") : Set.of("verbose")).contains(name)) {
+                throw tokens.createUnsupported("the option " + name.toUpperCase(Locale.ROOT));
+            }
+        }
+        boolean isFull = options.containsKey("full")
+                ? TextFormat.parseLong(DataType.BOOLEAN, options.get("full"), ZoneOffset.UTC) != 0
+                : isVacuum && tokens.accept("full");
+        tokens.accept("freeze");
+        tokens.accept("verbose");
+        tokens.acceptAny("analyze", "analyse");
+        List<QualifiedName> tables = tokens.isAtStatementEnd()
+                ? List.of()
+                : tokens.readList(() -> {
+                    QualifiedName name = tokens.readQualifiedName();
+                    tokens.readOptionalColumnNames();
+                    return name;
+                });
+        return isFull ? new Statement.VacuumFull(tables) : new Statement.Maintenance(isVacuum, tables);
     }
 
     private Statement.Select parseSelect() {

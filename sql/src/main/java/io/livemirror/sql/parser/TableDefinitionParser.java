@@ -11,6 +11,7 @@ import io.livemirror.sql.ast.DefinitionStatement.CreateIndex;
 import io.livemirror.sql.ast.DefinitionStatement.CreateTable;
 import io.livemirror.sql.ast.DefinitionStatement.DropColumn;
 import io.livemirror.sql.ast.DefinitionStatement.DropNotNull;
+import io.livemirror.sql.ast.DefinitionStatement.LikeClause;
 import io.livemirror.sql.ast.DefinitionStatement.RenameColumn;
 import io.livemirror.sql.ast.DefinitionStatement.RenameTable;
 import io.livemirror.sql.ast.DefinitionStatement.SetDefault;
@@ -24,6 +25,7 @@ import io.livemirror.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * the source enforces them; a source's own definition can therefore be pasted unchanged.
  */
 final class TableDefinitionParser {
+    private static final Set<String> LIKE_OPTIONS = Keywords.splitWords(
+            "all comments compression constraints defaults generated identity indexes statistics storage");
+
     private final TokenStream tokens;
     private final ExpressionParser expressions;
     private final TypeParser types;
@@ -51,11 +56,17 @@ final class TableDefinitionParser {
         }
         List<ColumnDefinition> columns = new ArrayList<>();
         List<String> shardKey = List.of();
+        LikeClause like = null;
         do {
-            if (tokens.accept("shard", "key")) {
+            if (tokens.isAt(")") && columns.isEmpty() && like == null) {
+                throw tokens.createUnsupported("a table without columns");
+            } else if (tokens.accept("shard", "key")) {
                 shardKey = readColumnNames();
             } else if (tokens.isAt("like")) {
-                throw tokens.createUnsupported("CREATE TABLE ... LIKE");
+                if (like != null || !columns.isEmpty()) {
+                    throw tokens.createUnsupported("LIKE after a column or another LIKE");
+                }
+                like = parseLike();
             } else if (!parseConstraint(null)) {
                 columns.add(parseColumn());
             }
@@ -64,11 +75,49 @@ final class TableDefinitionParser {
         if (tokens.accept("shard", "key")) {
             shardKey = readColumnNames();
         }
+        boolean isDroppedAtCommit = parseCommitAction();
         if (!tokens.isAtStatementEnd()) {
             throw tokens.createUnsupportedClause("CREATE TABLE ...");
         }
         return new CreateTable(
-                name, ifNotExists, columns, primaryKey, shardKey, isTemporary, uniqueKeys, hasCheckOrForeignKey);
+                name,
+                ifNotExists,
+                columns,
+                primaryKey,
+                shardKey,
+                isTemporary,
+                uniqueKeys,
+                hasCheckOrForeignKey,
+                like,
+                isDroppedAtCommit);
+    }
+
+    /** Reads an optional ON COMMIT clause, and returns whether it is DROP. */
+    boolean parseCommitAction() {
+        if (!tokens.accept("on", "commit") || tokens.accept("preserve", "rows")) {
+            return false;
+        }
+        if (!tokens.accept("drop")) {
+            throw tokens.createUnsupportedClause("ON COMMIT");
+        }
+        return true;
+    }
+
+    private LikeClause parseLike() {
+        tokens.expect("like");
+        QualifiedName source = tokens.readQualifiedName();
+        boolean includesDefaults = false;
+        boolean includesIndexes = false;
+        while (tokens.isAt("including") || tokens.isAt("excluding")) {
+            boolean isIncluded = tokens.readToken().is("including");
+            if (!tokens.peekToken().isAnyOf(LIKE_OPTIONS)) {
+                throw tokens.createSyntaxError();
+            }
+            Token option = tokens.readToken();
+            includesDefaults = (option.is("all") || option.is("defaults")) ? isIncluded : includesDefaults;
+            includesIndexes = (option.is("all") || option.is("indexes")) ? isIncluded : includesIndexes;
+        }
+        return new LikeClause(source, includesDefaults, includesIndexes);
     }
 
     CreateIndex parseCreateIndex(boolean isUnique) {
@@ -170,6 +219,9 @@ final class TableDefinitionParser {
         boolean ifExists = tokens.accept("if", "exists");
         tokens.accept("only");
         AlterTable statement = new AlterTable(tokens.readQualifiedName(), ifExists, tokens.readList(this::parseAction));
+        if (statement.addsConstraint() && statement.actions().stream().anyMatch(RenameTable.class::isInstance)) {
+            throw tokens.createSyntaxError("RENAME TO cannot be combined with a new constraint");
+        }
         if (!primaryKey.isEmpty()) {
             throw tokens.createUnsupported("changing the primary key");
         }
@@ -197,6 +249,8 @@ final class TableDefinitionParser {
             return new SetSourceMigration(sourceName, tokens.readSignedInteger());
         } else if (tokens.accept("rename", "to")) {
             return new RenameTable(tokens.readIdentifier());
+        } else if (tokens.isAt("add", "constraint") || tokens.isAt("add", "primary") || tokens.isAt("add", "unique")) {
+            return parseAddKey();
         } else if (acceptColumnAction("add")) {
             boolean ifNotExists = tokens.accept("if", "not", "exists");
             return new AddColumn(parseColumn(), ifNotExists, hasCheckOrForeignKey || !uniqueKeys.isEmpty());
@@ -215,6 +269,16 @@ final class TableDefinitionParser {
         throw tokens.createUnsupportedClause("ALTER TABLE ...");
     }
 
+    private TableAction parseAddKey() {
+        tokens.expect("add");
+        String name = tokens.accept("constraint") ? tokens.readIdentifier() : null;
+        boolean isPrimary = tokens.accept("primary", "key");
+        if (!(isPrimary || tokens.accept("unique")) || !tokens.isAt("(")) {
+            throw tokens.createUnsupportedClause("ALTER TABLE ... ADD");
+        }
+        return new DefinitionStatement.AddKey(name, isPrimary, readColumnNames());
+    }
+
     private boolean acceptColumnAction(String verb) {
         if (!tokens.accept(verb)) {
             return false;
@@ -230,7 +294,14 @@ final class TableDefinitionParser {
             return new DropNotNull(columnName);
         }
         if (tokens.accept("set", "default")) {
-            return new SetDefault(columnName, expressions.parseArithmetic());
+            Token first = tokens.peekToken();
+            return new SetDefault(columnName, expressions.parseArithmetic(), tokens.getTextFrom(first));
+        }
+        if (tokens.accept("drop", "default")) {
+            return new SetDefault(columnName, SqlParser.parseDefault("NULL"), "NULL");
+        }
+        if (tokens.accept("set", "not", "null")) {
+            return new DefinitionStatement.SetNotNull(columnName);
         }
         if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
             TypeName type = types.parseType();

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public record AccessList(long ownerOid, List<Item> items) {
     public static final AccessList EMPTY = new AccessList(0, List.of());
 
+    static final List<String> WRITABLE_TABLE_PRIVILEGES =
+            List.of("INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "MAINTAIN");
+
     /** In the order of {@link #PRIVILEGE_LETTERS}. */
     private static final List<String> PRIVILEGE_NAMES =
             List.of("INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "MAINTAIN", "USAGE", "CREATE");
@@ -25,6 +29,16 @@ public record AccessList(long ownerOid, List<Item> items) {
     /** A grant. {@code granteeName} is empty for PUBLIC, and {@code columnName} is null for the whole object. */
     public record Item(
             String granteeName, String privilege, @Nullable String columnName) {}
+
+    /** Adds the {@code privileges} of an owning role, which PostgreSQL lists once the object has a grant. */
+    AccessList withOwnerItems(String ownerName, List<String> privileges) {
+        if (ownerOid == 0 || items.stream().allMatch(item -> item.columnName != null)) {
+            return this;
+        }
+        Stream<Item> ownerItems = privileges.stream().map(privilege -> new Item(ownerName, privilege, null));
+        return new AccessList(
+                ownerOid, Stream.concat(ownerItems, items.stream()).distinct().toList());
+    }
 
     /** Returns the grants on the object, or on only one of its columns, in the text form of {@code aclitem}. */
     @Nullable

@@ -62,7 +62,7 @@ final class InformationSchemaRows {
         return metadata.getRelations().stream()
                 .filter(relation -> !relation.details().isMaterialized())
                 .filter(relation ->
-                        relation.attributes().stream().anyMatch(attribute -> canSelect(relation, attribute)))
+                        relation.attributes().stream().anyMatch(attribute -> isVisible(relation, attribute)))
                 .flatMap(mapper)
                 .toList();
     }
@@ -70,12 +70,13 @@ final class InformationSchemaRows {
     private Stream<VirtualRow> mapAttributes(
             RelationMetadata relation, List<Attribute> attributes, BiFunction<Attribute, Integer, VirtualRow> mapper) {
         return IntStream.range(0, attributes.size())
-                .filter(index -> canSelect(relation, attributes.get(index)))
+                .filter(index -> isVisible(relation, attributes.get(index)))
                 .mapToObj(index -> mapper.apply(attributes.get(index), index + 1));
     }
 
-    private boolean canSelect(RelationMetadata relation, Attribute attribute) {
-        return session.canSelect(roleName, relation, attribute.name());
+    private boolean isVisible(RelationMetadata relation, Attribute attribute) {
+        return session.canSelect(roleName, relation, attribute.name())
+                || Stream.of("INSERT", "UPDATE").anyMatch(name -> session.hasTablePrivilege(roleName, relation, name));
     }
 
     private VirtualRow describeSchema(String name) {
@@ -106,7 +107,12 @@ final class InformationSchemaRows {
                 .setValue(
                         "table_type",
                         relation.isView() ? "VIEW" : relation.isTemporary() ? "LOCAL TEMPORARY" : "BASE TABLE")
-                .setValues("NO", "is_insertable_into", "is_typed");
+                .setValue("is_insertable_into", formatWritability(relation))
+                .setValue("is_typed", "NO");
+    }
+
+    private static String formatWritability(RelationMetadata relation) {
+        return relation.details().isWritable() ? "YES" : "NO";
     }
 
     private VirtualRow describeView(RelationMetadata view) {
@@ -166,7 +172,8 @@ final class InformationSchemaRows {
                 .setValue("udt_schema", TypeRows.getSchemaName(type))
                 .setValue("udt_name", TypeRows.getTypeName(type))
                 .setValue("dtd_identifier", Integer.toString(position))
-                .setValues("NO", "is_self_referencing", "is_identity", "identity_cycle", "is_updatable")
+                .setValues("NO", "is_self_referencing", "is_identity", "identity_cycle")
+                .setValue("is_updatable", formatWritability(relation))
                 .setValue("is_generated", "NEVER");
         return describeModifiers(row, type);
     }

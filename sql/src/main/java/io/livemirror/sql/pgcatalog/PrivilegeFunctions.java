@@ -37,9 +37,8 @@ final class PrivilegeFunctions {
             RelationMetadata relation = CatalogFunctions.findRelation(session, objects.getFirst());
             return relation == null
                     ? null
-                    : privileges.contains("SELECT")
-                            && relation.attributes().stream()
-                                    .anyMatch(column -> session.canSelect(role.name(), relation, column.name()));
+                    : relation.attributes().stream()
+                            .anyMatch(column -> hasColumnPrivilege(session, role, relation, column.name(), privileges));
         });
         List<String> columnTypes = List.of("text, text", "text, int2", "oid, text", "oid, int2");
         addChecks(registry, "has_column_privilege", columnTypes, 2, (session, role, objects, privileges) -> {
@@ -47,7 +46,7 @@ final class PrivilegeFunctions {
             String columnName = relation == null ? null : findColumnName(relation, objects.get(1));
             return (relation == null || columnName == null)
                     ? null
-                    : privileges.contains("SELECT") && session.canSelect(role.name(), relation, columnName);
+                    : hasColumnPrivilege(session, role, relation, columnName, privileges);
         });
         addChecks(registry, "has_schema_privilege", objectTypes, 1, (session, role, objects, privileges) -> {
             long oid = objects.getFirst() instanceof String name
@@ -67,7 +66,8 @@ final class PrivilegeFunctions {
                 1,
                 (session, role, _, privileges) -> privileges.stream()
                         .anyMatch(privilege -> privilege.equals("CONNECT")
-                                || session.hasNamespacePrivilege(role.name(), null, privilege)));
+                                || session.hasNamespacePrivilege(
+                                        role.name(), null, privilege.equals("TEMP") ? "TEMPORARY" : privilege)));
         addChecks(
                 registry,
                 "pg_has_role",
@@ -75,6 +75,16 @@ final class PrivilegeFunctions {
                 1,
                 (session, role, objects, _) -> session.hasRightsOf(
                         role.name(), getRole(session, objects.getFirst()).oid()));
+    }
+
+    /** Only SELECT can be granted on a column. */
+    private static boolean hasColumnPrivilege(
+            CatalogSession session, Role role, RelationMetadata relation, String columnName, List<String> privileges) {
+        return privileges.stream().anyMatch(privilege -> switch (privilege) {
+            case "SELECT" -> session.canSelect(role.name(), relation, columnName);
+            case "INSERT", "UPDATE" -> session.hasTablePrivilege(role.name(), relation, privilege);
+            default -> false;
+        });
     }
 
     private static void addChecks(

@@ -1,7 +1,9 @@
 package io.livemirror.sql.pgcatalog;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TextFormat;
 import io.livemirror.execution.function.PostgresNames;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -27,20 +29,25 @@ public record RelationMetadata(
         Details details) {
     public static final int OID_COUNT = 4;
 
-    /** A column. {@code defaultText} is its default value in text format. */
+    /** A column. Its default is the expression {@code defaultSql}, or else the value {@code defaultText} in text format. */
     public record Attribute(
             String name,
             DataType type,
             boolean nullable,
-            @Nullable String defaultText) {
+            @Nullable String defaultText,
+            @Nullable String defaultSql) {
+        public Attribute(String name, DataType type, boolean nullable, @Nullable String defaultText) {
+            this(name, type, nullable, defaultText, null);
+        }
+
         /** Returns the default as a SQL expression, or null. */
         @Nullable
         String formatDefault() {
-            if (defaultText == null) {
-                return null;
+            if (defaultSql != null || defaultText == null) {
+                return defaultSql;
             }
             if (type.equals(DataType.BOOLEAN)) {
-                return defaultText.equals("t") ? "true" : "false";
+                return String.valueOf(TextFormat.parseLong(type, defaultText, ZoneOffset.UTC) != 0);
             }
             return type.kind().getCategory() == 'N' && defaultText.matches("\\d+(\\.\\d+)?")
                     ? defaultText
@@ -62,13 +69,14 @@ public record RelationMetadata(
      * @param comments by attribute number, and that of the relation at 0
      */
     public record Details(
+            boolean isWritable,
             boolean isMaterialized,
             Map<Integer, String> comments,
             List<Index> indexes,
             boolean hasRowSecurity,
             boolean forcesRowSecurity,
             List<Policy> policies) {
-        public static final Details NONE = new Details(false, Map.of(), List.of(), false, false, List.of());
+        public static final Details NONE = new Details(false, false, Map.of(), List.of(), false, false, List.of());
     }
 
     /** A row policy. PUBLIC has the OID 0. */

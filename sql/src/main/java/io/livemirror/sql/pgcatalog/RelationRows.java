@@ -45,7 +45,17 @@ final class RelationRows {
                             "relkind",
                             relation.isView() ? "v" : relation.details().isMaterialized() ? "m" : "r")
                     .setValue("relam", relation.isView() ? 0 : HEAP_METHOD_OID)
-                    .setValue("relacl", metadata.formatAccessList(relation.access(), null))
+                    .setValue(
+                            "relacl",
+                            metadata.formatAccessList(
+                                    relation.access()
+                                            .withOwnerItems(
+                                                    metadata.getOwner(relation.access())
+                                                            .name(),
+                                                    relation.details().isWritable()
+                                                            ? AccessList.WRITABLE_TABLE_PRIVILEGES
+                                                            : List.of("SELECT")),
+                                    null))
                     .setValue("relrowsecurity", relation.details().hasRowSecurity())
                     .setValue("relforcerowsecurity", relation.details().forcesRowSecurity())
                     .setValue("relhasindex", !relation.listIndexes().isEmpty())
@@ -75,7 +85,7 @@ final class RelationRows {
                 rows.add(describeAttribute(relation.oid(), attribute, index + 1)
                         .setValue("attacl", metadata.formatAccessList(relation.access(), attribute.name()))
                         .setValue("attnotnull", !attribute.nullable())
-                        .setValue("atthasdef", attribute.defaultText() != null));
+                        .setValue("atthasdef", attribute.formatDefault() != null));
             }
         }
         metadata.getIndexesByOid().forEach((oid, index) -> {

@@ -28,7 +28,15 @@ final class ServerRows {
                                 "nspowner",
                                 metadata.getOwner(metadata.getSchemaAccess(name))
                                         .oid())
-                        .setValue("nspacl", metadata.formatAccessList(metadata.getSchemaAccess(name), null)))
+                        .setValue(
+                                "nspacl",
+                                metadata.formatAccessList(
+                                        metadata.getSchemaAccess(name)
+                                                .withOwnerItems(
+                                                        metadata.getOwner(metadata.getSchemaAccess(name))
+                                                                .name(),
+                                                        List.of("USAGE", "CREATE")),
+                                        null)))
                 .toList();
     }
 
