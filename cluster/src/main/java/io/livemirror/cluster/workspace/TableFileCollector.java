@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * is therefore deleted only if two consecutive rounds find no reference. A reader on a silent node can fail.
  */
 public final class TableFileCollector implements AutoCloseable {
+    /** Longer than a commit with an unknown result takes to arrive. */
+    static final long ROUND_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(TableFileCollector.class);
     private static final Pattern KEY_PATTERN = Pattern.compile(TableFile.KEY_PREFIX + "(\\d{1,9})/.+");
 
@@ -56,9 +59,9 @@ public final class TableFileCollector implements AutoCloseable {
                         LOGGER.warn("Cannot delete unused table files: {}", e.toString());
                     }
                 },
-                1,
-                1,
-                TimeUnit.MINUTES);
+                ROUND_INTERVAL_NANOS,
+                ROUND_INTERVAL_NANOS,
+                TimeUnit.NANOSECONDS);
         return this;
     }
 

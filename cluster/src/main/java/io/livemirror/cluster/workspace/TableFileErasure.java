@@ -3,6 +3,8 @@ package io.livemirror.cluster.workspace;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogService;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -10,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until this node's files that the catalog did not list at the first round are deleted or committed. A listed file has no trace of a deleted
- * row, because the statement that deletes a row rewrites its file. Files that no late commit can list are deleted here, and the others by the
- * slower {@link TableFileCollector}. One thread at a time uses it.
+ * row, because the statement that deletes a row rewrites its file. A file that a late commit could list, such as one of an earlier process,
+ * must stay unreferenced for as long as {@link TableFileCollector} requires. One thread at a time uses it.
  */
 public final class TableFileErasure {
     /** Longer than a reader takes from reading the catalog to taking its lease. */
@@ -22,7 +24,9 @@ public final class TableFileErasure {
     private final CatalogService catalogs;
     private final Predicate<String> fileTags;
     private @Nullable Set<String> remainingKeys;
-    private Set<String> unreferencedKeys = Set.of();
+    /** When a round first found each unreferenced file so. */
+    private final Map<String, Long> unreferencedNanosByKey = new HashMap<>();
+
     private long roundEndNanos;
 
     TableFileErasure(
@@ -43,8 +47,8 @@ public final class TableFileErasure {
         if (remainingKeys.isEmpty()) {
             return null;
         }
-        return unreferencedKeys.containsAll(remainingKeys)
-                ? "replaced files of a writable table will be deleted within two minutes"
+        return unreferencedNanosByKey.keySet().containsAll(remainingKeys)
+                ? "replaced files of a writable table will be deleted within a minute"
                 : "a transaction, cursor or backup uses replaced or uncommitted files of a writable table";
     }
 
@@ -53,10 +57,13 @@ public final class TableFileErasure {
         Set<String> keys = collector.listUnlistedKeys(catalog);
         keys.removeIf(key ->
                 previousKeys == null ? !fileTags.test(TableFileStore.parseFileTag(key)) : !previousKeys.contains(key));
-        Set<String> previouslyUnreferencedKeys = unreferencedKeys;
-        unreferencedKeys = collector.findUnreferencedKeys(catalog, keys);
+        long startNanos = System.nanoTime();
+        Set<String> unreferencedKeys = collector.findUnreferencedKeys(catalog, keys);
+        unreferencedNanosByKey.keySet().retainAll(unreferencedKeys);
         for (String key : unreferencedKeys) {
-            if (previouslyUnreferencedKeys.contains(key) && store.isSettled(key)) {
+            Long firstNanos = unreferencedNanosByKey.putIfAbsent(key, System.nanoTime());
+            if (firstNanos != null
+                    && (store.isSettled(key) || startNanos - firstNanos >= TableFileCollector.ROUND_INTERVAL_NANOS)) {
                 store.deleteFile(key);
                 keys.remove(key);
             }
