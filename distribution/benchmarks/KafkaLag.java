@@ -27,6 +27,10 @@ final class KafkaLag {
             .collect(Collectors.joining(","));
     private static final String VALUE_PREFIX = """
             {"schema":{"fields":[{"field":"before","fields":[%1$s]},{"field":"after","fields":[%1$s]}]},"payload":""".formatted(FIELDS);
+    private static final String CATALOG_REPORT = """
+            {"schema":{},"payload":{"op":"m","source":{"version":"3.8.0.Final","connector":"postgresql","name":"bench"},\
+            "transaction":{"id":"0:0","total_order":%d},"message":{"prefix":"livemirror","content":"%s"}}}"""
+            .formatted(TRANSACTION_CHANGE_COUNT + 1, Base64.getEncoder().encodeToString("{\"parents\":[],\"labels\":{}}".getBytes()));
 
     private final Random random = new Random(1);
     private final int[] changeCounts = new int[ROW_COUNT];
@@ -100,7 +104,10 @@ final class KafkaLag {
                 changeCounts[id]++;
                 sendRow(id, index, order);
             }
-            String end = boundary + ",\"status\":\"END\",\"event_count\":" + TRANSACTION_CHANGE_COUNT + "}}";
+            if (index == 0) {
+                sendRecord(new ProducerRecord<>("bench.message", CATALOG_REPORT.getBytes()), index);
+            }
+            String end = boundary + ",\"status\":\"END\",\"event_count\":" + (TRANSACTION_CHANGE_COUNT + (index == 0 ? 1 : 0)) + "}}";
             sendRecord(new ProducerRecord<>("bench.transaction", end.getBytes()), index);
         }
     }

@@ -14,6 +14,6 @@
 
 Comparing each old image with the transaction's earlier rows would also find deferrable keys, but needs memory for a whole transaction, and misses the key update.
 
-**Still assumptions,** because no record shows them: a renamed enum value, an array's lower bound, unpublished generated columns, and an inheritance parent, whose snapshot has its children's rows.
+**Still assumptions,** because no record shows them: an array's lower bound and unpublished generated columns. [A catalog report](kafka-inheritance-and-labels.md) later showed inheritance and renamed enum values.
 
 **Test.** `KafkaSourceTest.ambiguousRecordsFailOnlyTheirTables`.

@@ -64,17 +64,15 @@ class ReadmeTest {
             String parcels =
                     "CREATE TABLE parcel (parcel_id bigint PRIMARY KEY, depot_id int, status text); INSERT INTO parcel VALUES (1, 1, 'stuck');";
             mysql.execute("CREATE DATABASE north; USE north; " + parcels);
-            Sql.execute(
-                    connection,
-                    parcels
-                            + "CREATE TABLE heartbeat (id int PRIMARY KEY, beat_count bigint); INSERT INTO heartbeat VALUES (1, 0)");
+            Sql.execute(connection, parcels);
             kafka.configureConnector("south", """
   connector.class=io.debezium.connector.postgresql.PostgresConnector
   plugin.name=pgoutput
   database.port=%d
   database.user=postgres
   database.dbname=postgres
-  """.formatted(postgres.getPort()));
+  %s
+  """.formatted(postgres.getPort(), TestKafka.readHeartbeatSetting()));
             kafka.restartWorker();
             String address = "@localhost:" + postgres.getPort();
             runWalkthrough(Files.readString(Commands.HOME.resolve("docs/tutorial.md"))

@@ -145,7 +145,7 @@ public final class BindingChecker {
                         "no source publishes it any more, and this one can have it under another name; drop the mirrored table, or run ALTER SOURCE ... RELOAD TABLE to keep it without this source's rows";
             } else if (origin.awaitedSourceIds().contains(source.id())) {
                 problem =
-                        "another source got it in a migration that renamed a table; run that migration on this source too, or run ALTER SOURCE ... RELOAD TABLE if it will not have the table"
+                        "a migration can have renamed a table on only some sources; if so, run that migration on this source too, or run ALTER SOURCE ... RELOAD TABLE if it will not have the table"
                                 + (source.finished()
                                         ? ". If FINISH FORCE has left its rows between two states of the source instead, that statement accepts them as they are"
                                         : "");

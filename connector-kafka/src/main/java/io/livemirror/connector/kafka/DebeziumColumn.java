@@ -72,6 +72,10 @@ record DebeziumColumn(
         return schema.path("optional").asBoolean();
     }
 
+    boolean isEnum() {
+        return schema.path("name").asText().equals("io.debezium.data.Enum");
+    }
+
     boolean hasFractionalSeconds() {
         return Set.of(TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL)
                 .contains(type.kind());

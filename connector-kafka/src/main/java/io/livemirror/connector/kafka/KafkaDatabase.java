@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
@@ -35,6 +37,9 @@ final class KafkaDatabase implements SourceDatabase {
 
     /** The start of the run whose snapshot the next session loads, or 0. */
     private volatile long requestedRunMillis;
+
+    /** The tables of that snapshot, if it is the source's first. */
+    private volatile List<RecordShape> requestedShapes = List.of();
 
     KafkaDatabase(KafkaCluster cluster) {
         this.cluster = cluster;
@@ -73,6 +78,7 @@ final class KafkaDatabase implements SourceDatabase {
         private volatile @Nullable TransactionMerger merger;
         private @Nullable PendingTableRecorder pendingTables;
         private volatile @Nullable TopicTables topicTables;
+        private volatile boolean isAwaitingSnapshot;
 
         Session(ConnectorContext context, SessionScope scope) {
             this.context = context;
@@ -109,7 +115,9 @@ final class KafkaDatabase implements SourceDatabase {
         @Override
         public @Nullable String findLoadProgress() {
             TransactionMerger current = merger;
-            return current == null ? null : current.findLoadProgress();
+            return current != null
+                    ? current.findLoadProgress()
+                    : isAwaitingSnapshot ? "reading the topics up to the end of Debezium's snapshot" : null;
         }
 
         @Override
@@ -128,10 +136,13 @@ final class KafkaDatabase implements SourceDatabase {
             }
         }
 
-        /** The topics cannot show a table that Debezium does not capture. */
+        /** An inheritance parent can have no records. The topics cannot show another table that Debezium does not capture. */
         @Override
         public void guardBatch() {
-            Objects.requireNonNull(pendingTables).recordNames(Set.of());
+            TopicTables current = topicTables;
+            CatalogReport report = current == null ? checkpoint.report() : current.getReport();
+            Objects.requireNonNull(pendingTables)
+                    .recordNames(report == null ? Set.of() : new TreeSet<>(report.parentNames()));
         }
 
         /** The records describe their tables. */
@@ -150,14 +161,16 @@ final class KafkaDatabase implements SourceDatabase {
             KafkaCheckpoint start = requestedRunMillis != 0 && requestedRunMillis >= checkpoint.runStartMillis()
                     ? KafkaCheckpoint.createUnloaded(context.generation(), requestedRunMillis)
                     : checkpoint;
+            List<RecordShape> shapes = requestedShapes;
             requestedRunMillis = 0;
+            requestedShapes = List.of();
             String problem = start.runStartMillis() == 0
                     ? "the topics have no snapshot of all tables"
                     : start.offsets().isEmpty() ? cluster.findRetentionProblem(consumer, start.runStartMillis()) : null;
             List<String> problems = new ArrayList<>(
                     problem == null ? List.of() : List.of(problem + "; " + TopicTables.SNAPSHOT_REMEDY));
             if (problem == null) {
-                TopicTables current = new TopicTables(context, followed);
+                TopicTables current = new TopicTables(context, followed, start.report(), shapes);
                 topicTables = current;
                 try {
                     merger = new TransactionMerger(cluster, scope, followed, current, queues, snapshots, start);
@@ -177,8 +190,12 @@ final class KafkaDatabase implements SourceDatabase {
                             : Math.max(
                                     start.runStartMillis(),
                                     followed.getHeartbeatMicros() / 1000 - MAX_CLOCK_SKEW_MILLIS));
-            long runStartMillis = snapshots.findLastSnapshot(
-                    message -> problems.set(0, message + "; then " + TopicTables.SNAPSHOT_REMEDY));
+            Consumer<String> listener = message -> problems.set(0, message + "; then " + TopicTables.SNAPSHOT_REMEDY);
+            isAwaitingSnapshot = start.runStartMillis() == 0;
+            long runStartMillis =
+                    isAwaitingSnapshot ? snapshots.awaitLastSnapshot(listener) : snapshots.findLastSnapshot(listener);
+            requestedShapes = isAwaitingSnapshot ? snapshots.listSnapshotShapes() : List.of();
+            isAwaitingSnapshot = false;
             if (runStartMillis > start.runStartMillis()) {
                 throw new TransactionMerger.SnapshotException(runStartMillis);
             }

@@ -22,6 +22,9 @@ record RecordShape(
         Map<String, DebeziumColumn> columns,
         List<String> keyNames,
         @Nullable String problem) {
+    /** Marks an enum column among the versions of a table. */
+    static final String ENUM_VERSION = "enum";
+
     /** {@code schema} and {@code source} are those of a record's value. */
     static RecordShape parse(JsonNode schema, JsonNode source, JsonNode keySchema) {
         String connectorName = source.path("connector").asText();
@@ -71,6 +74,8 @@ record RecordShape(
         for (DebeziumColumn column : columns.values()) {
             if (column.hasFractionalSeconds()) {
                 versions.put("precision of column " + column.name(), column.getParameter(isMysql ? "length" : "scale"));
+            } else if (!isMysql && column.isEnum()) {
+                versions.put("kind of column " + column.name(), ENUM_VERSION);
             } else if (isMysql) {
                 String typeName = column.getParameter("type");
                 versions.put(
@@ -89,6 +94,15 @@ record RecordShape(
     boolean describesTable(JsonNode source) {
         return name.equals(source.path("table").asText())
                 && (isMysql || schemaName.equals(source.path("schema").asText()));
+    }
+
+    /** Returns the labels of each enum column, joined by commas. */
+    List<String> listLabelLists() {
+        return columns.values().stream()
+                .filter(DebeziumColumn::isEnum)
+                .map(column ->
+                        column.schema().path("parameters").path("allowed").asText())
+                .toList();
     }
 
     List<String> listColumnProblems() {

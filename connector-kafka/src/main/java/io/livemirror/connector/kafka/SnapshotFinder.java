@@ -4,7 +4,9 @@ import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.core.error.LivemirrorException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -22,6 +24,12 @@ final class SnapshotFinder {
 
     /** By the start of a run, the time of its first record in the transaction topic. */
     private final Map<Long, Long> firstTransactionMillis = new HashMap<>();
+
+    /** By name, the tables of the snapshot that {@link #findLastSnapshot} has returned. */
+    private final Map<String, RecordShape> shapesByName = new TreeMap<>();
+
+    private long lastRunMillis;
+    private boolean hasLastRow;
 
     /** The last run that had no such record, and when. */
     private long checkedRunMillis;
@@ -62,7 +70,6 @@ final class SnapshotFinder {
      * {@code problemListener} learns of unreadable records, which a later snapshot makes irrelevant.
      */
     long findLastSnapshot(Consumer<String> problemListener) {
-        long runStartMillis = 0;
         BooleanSupplier isAtEnd = queues.createEndTest(_ -> false);
         do {
             scope.requireActive();
@@ -78,9 +85,9 @@ final class SnapshotFinder {
                             break;
                         }
                         if (head.isSnapshotRow()
-                                && head.getRunStartMillis() > runStartMillis
+                                && head.getRunStartMillis() >= lastRunMillis
                                 && isInFullSnapshot(head)) {
-                            runStartMillis = head.getRunStartMillis();
+                            addRow(head);
                         }
                     } catch (LivemirrorException exception) {
                         problemListener.accept(exception.getMessage());
@@ -88,6 +95,33 @@ final class SnapshotFinder {
                 }
             }
         } while (!isAtEnd.getAsBoolean());
-        return runStartMillis;
+        return lastRunMillis;
+    }
+
+    /** Like {@link #findLastSnapshot}, but it waits until Debezium has sent that snapshot, so that all its tables are known. */
+    long awaitLastSnapshot(Consumer<String> problemListener) {
+        boolean isSent = false;
+        while (findLastSnapshot(problemListener) != 0 && !isSent) {
+            TopicPartition partition = cluster.getTransactionPartition();
+            isSent = hasLastRow
+                    || consumer.offsetsForTimes(Map.of(partition, lastRunMillis))
+                                    .get(partition)
+                            != null;
+        }
+        return lastRunMillis;
+    }
+
+    List<RecordShape> listSnapshotShapes() {
+        return List.copyOf(shapesByName.values());
+    }
+
+    private void addRow(TopicRecord row) {
+        if (row.getRunStartMillis() > lastRunMillis) {
+            lastRunMillis = row.getRunStartMillis();
+            shapesByName.clear();
+            hasLastRow = false;
+        }
+        shapesByName.putIfAbsent(row.getShape().formatName(), row.getShape());
+        hasLastRow |= row.payload().path("source").path("snapshot").asText().equals("last");
     }
 }

@@ -40,7 +40,18 @@ final class TopicChecker {
                 List.of(
                         "the topics do not show whether Debezium has skipped.operations=none, include.unknown.datatypes=true and, for MySQL, enable.time.adjuster=false; the mirror assumes them"));
         try (KafkaConsumer<byte[], byte[]> consumer = cluster.openConsumer()) {
-            for (TopicRecord sample : readLastRecords(cluster, consumer)) {
+            Collection<TopicRecord> samples = readLastRecords(cluster, consumer);
+            if (samples.stream()
+                            .anyMatch(sample ->
+                                    sample.shape() != null && !sample.shape().isMysql())
+                    && samples.stream().noneMatch(CatalogReport::isHeartbeat)) {
+                warnings.add("the topics do not end with a heartbeat message, without which a load cannot finish; "
+                        + CatalogReport.REMEDY);
+            }
+            for (TopicRecord sample : samples) {
+                if (sample.isMessage()) {
+                    continue;
+                }
                 if (sample.shape() != null
                         && !excludedNames.contains(sample.shape().formatName())) {
                     tableNames.add(sample.shape().formatName());
@@ -54,7 +65,7 @@ final class TopicChecker {
                         && sample.parseCommitId().millis() < System.currentTimeMillis() - MAX_IDLE_MILLIS
                         && sample.shape() == null) {
                     warnings.add(
-                            "the last transaction is over 10 s old, and the cluster's snapshot advances only with transactions; set heartbeat.interval.ms=10 and a heartbeat.action.query that updates a captured table");
+                            "the last transaction is over 10 s old, and the cluster's snapshot advances only with transactions; set up the heartbeat of docs/kafka.md");
                 }
             }
             Optional.ofNullable(cluster.findRetentionProblem(consumer, System.currentTimeMillis()))
@@ -91,7 +102,7 @@ final class TopicChecker {
         }
         return newestByTopic.values().stream()
                 .flatMap(raw -> Stream.ofNullable(new RecordParser(cluster).parseRecord(raw)))
-                .filter(sample -> !sample.getOperation().equals("t") && !sample.isMessage())
+                .filter(sample -> !sample.getOperation().equals("t"))
                 .toList();
     }
 }

@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class TopicTables {
     static final String SNAPSHOT_REMEDY = "restart Debezium once with snapshot.mode=always";
 
+    private static final String INHERITANCE_PROBLEM =
+            "has inheritance children, whose changes Debezium does not send for it; add it to excluded_tables, or remove the inheritance and "
+                    + SNAPSHOT_REMEDY;
+
     /** The mirrored column of each of a shape's columns that fills one. {@code table} is null if there is no mirrored table. */
     private record Target(@Nullable FollowedTable table, List<DebeziumColumn> columns, int[] columnIndexes) {}
 
@@ -51,6 +55,12 @@ final class TopicTables {
     /** By table name, the columns that the catalog has dropped ahead of the saved position, so that records can still have them. */
     private final Map<String, Set<String>> droppedNames = new HashMap<>();
 
+    /** The labels of each enum, as the current snapshot's schemas list them. */
+    private final Set<String> snapshotLabelLists = new HashSet<>();
+
+    private volatile @Nullable CatalogReport report;
+    private volatile boolean isAwaitingReport;
+    private boolean hasMysqlRecords;
     private boolean isLoading;
     private long targetRevision = -1;
     private long reconciledVersion = -1;
@@ -58,17 +68,31 @@ final class TopicTables {
     /** The old key of an update whose new row follows. */
     private @Nullable ChangeRow pendingKey;
 
-    TopicTables(ConnectorContext context, FollowedTables tables) {
+    /** {@code snapshotShapes} are reconciled together, because a table that a source seems to lack can look renamed to another. */
+    TopicTables(
+            ConnectorContext context,
+            FollowedTables tables,
+            @Nullable CatalogReport report,
+            List<RecordShape> snapshotShapes) {
+        this.report = report;
         this.context = context;
         this.tables = tables;
         tables.getSourceTablesByOid()
                 .values()
                 .forEach(table -> definitions.put(table.formatName(), applyBinding(table)));
+        for (RecordShape shape : snapshotShapes) {
+            if (!definitions.containsKey(shape.formatName())) {
+                definitions.put(shape.formatName(), deriveDefinition(null, shape, true));
+            }
+        }
     }
 
     /** Returns why columns are left out, or null. Any thread may call it. */
     @Nullable
     String findProblem() {
+        if (isAwaitingReport) {
+            return "the load waits for a report of PostgreSQL's catalog; " + CatalogReport.REMEDY;
+        }
         return problemsByName.isEmpty()
                 ? null
                 : String.join("; ", problemsByName.values()) + "; then " + SNAPSHOT_REMEDY;
@@ -78,12 +102,27 @@ final class TopicTables {
         return isLoading;
     }
 
+    @Nullable
+    CatalogReport getReport() {
+        return report;
+    }
+
+    /** Returns whether the topics have shown all that {@link #endSnapshot} needs apart from the rows. */
+    boolean checkReport() {
+        isAwaitingReport = report == null && !hasMysqlRecords;
+        return !isAwaitingReport;
+    }
+
     void beginSnapshot() {
         isLoading = true;
         filledTables.clear();
         snapshotNames.clear();
         droppedNames.clear();
         problemsByName.clear();
+        // A table without rows has no record in the snapshot that would end its failure.
+        definitions.replaceAll((_, old) -> old.hasPublishedKey()
+                ? createTable(old, old.columns(), old.keyNames(), null, old.unpublishedNames(), old.versions())
+                : old);
         reconcileTables();
         listTables().forEach(table -> tables.invalidateTable(table, "Debezium has taken a snapshot"));
     }
@@ -124,8 +163,10 @@ final class TopicTables {
 
     void applyChange(TopicRecord change) {
         if (change.isMessage()) {
+            applyReport(CatalogReport.parseMessage(change));
             return;
         }
+        hasMysqlRecords = change.getShape().isMysql();
         ChangeRow oldKey = pendingKey;
         pendingKey = null;
         FollowedTable table = findWritableTable(change);
@@ -156,9 +197,29 @@ final class TopicTables {
 
     /** Makes the table fail until the next snapshot. */
     void failTable(RecordShape shape, String problem) {
-        PublishedTable old = Objects.requireNonNull(definitions.get(shape.formatName()));
+        failTable(Objects.requireNonNull(definitions.get(shape.formatName())), problem);
+    }
+
+    private void applyReport(@Nullable CatalogReport next) {
+        if (next == null) {
+            return;
+        }
+        CatalogReport previous = report;
+        boolean hasRenamedLabel =
+                previous == null ? !next.containsLabels(snapshotLabelLists) : next.hasRenamedLabel(previous);
+        report = next;
+        for (PublishedTable table : List.copyOf(definitions.values())) {
+            if (next.parentNames().contains(table.formatName())) {
+                failTable(table, INHERITANCE_PROBLEM);
+            } else if (hasRenamedLabel && table.versions().containsValue(RecordShape.ENUM_VERSION)) {
+                failTable(table, "has an enum column, and an enum's label was renamed; " + SNAPSHOT_REMEDY);
+            }
+        }
+    }
+
+    private void failTable(PublishedTable old, String problem) {
         definitions.put(
-                shape.formatName(),
+                old.formatName(),
                 createTable(old, old.columns(), old.keyNames(), problem, old.unpublishedNames(), old.versions()));
         reconcileTables();
     }
@@ -272,6 +333,9 @@ final class TopicTables {
         String name = shape.formatName();
         PublishedTable old = definitions.get(name);
         boolean isFirst = isLoading ? snapshotNames.add(name) : old == null;
+        if (isFirst && isLoading) {
+            snapshotLabelLists.addAll(shape.listLabelLists());
+        }
         PublishedTable definition = deriveDefinition(old, shape, isFirst);
         if (!definition.equals(old)) {
             definitions.put(name, definition);
@@ -329,6 +393,10 @@ final class TopicTables {
                 : shape.keyNames().equals(old.keyNames())
                         ? old.keyProblem()
                         : "has another key than in its snapshot; " + SNAPSHOT_REMEDY;
+        CatalogReport current = report;
+        if (current != null && current.parentNames().contains(shape.formatName())) {
+            problem = INHERITANCE_PROBLEM;
+        }
         String reusedName = isFirst || problem != null
                 ? null
                 : ColumnReuse.findReusedName(old, shape, droppedNames.getOrDefault(shape.formatName(), Set.of()));

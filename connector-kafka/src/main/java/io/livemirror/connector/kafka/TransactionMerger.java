@@ -152,8 +152,7 @@ final class TransactionMerger {
             if (head == null) {
                 findChange(null, 0);
                 fetchRecords(
-                        () ->
-                                "no transaction arrives; check that Debezium runs, with heartbeat.interval.ms and a heartbeat.action.query that updates a captured table");
+                        () -> "no transaction arrives; check that Debezium runs, with the heartbeat of docs/kafka.md");
             } else if (head.payload().path("status").asText().equals("END")) {
                 return head;
             } else {
@@ -173,6 +172,7 @@ final class TransactionMerger {
             return;
         }
         long micros = commit.millis() * 1000;
+        CatalogReport previousReport = topicTables.getReport();
         long changeCount = end.payload().path("event_count").asLong();
         for (long order = 1; order <= changeCount; order++) {
             TopicRecord change = readChange(commit, order);
@@ -188,8 +188,9 @@ final class TransactionMerger {
         fingerprint = commit.getFingerprint();
         unsentMicros = Math.max(unsentMicros, micros);
         hasOpenChanges = false;
+        isCheckpointDue |= !Objects.equals(previousReport, topicTables.getReport());
         commitTransaction();
-        if (topicTables.isLoading() && micros >= consistentMicros) {
+        if (topicTables.isLoading() && micros >= consistentMicros && topicTables.checkReport()) {
             readSnapshotRows();
             if (!topicTables.endSnapshot()) {
                 throw new SnapshotException(start.runStartMillis());
@@ -303,7 +304,8 @@ final class TransactionMerger {
                     start.runStartMillis(),
                     offsets,
                     applied.getPositions(),
-                    Map.copyOf(truncations)));
+                    Map.copyOf(truncations),
+                    topicTables.getReport()));
             checkpointNanos = System.nanoTime();
             isCheckpointDue = false;
         }

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 
 /** Values, settings, DDL and new snapshots of sources FROM KAFKA. */
@@ -129,6 +130,81 @@ class KafkaSourceTest extends KafkaTestBase {
             assertThat(queryMirror("SELECT id FROM \"a b\"")).containsExactlyInAnyOrder("0", "2");
             cluster.execute("DROP SOURCE " + shard.name());
         }
+    }
+
+    @Test
+    void inheritanceAndRenamedLabelsFailOnlyTheirTables() throws Exception {
+        try (TestPostgres postgres = new TestPostgres()) {
+            PostgresShard shard = createShard(postgres);
+            PostgresShard peer = PostgresShard.create(postgres);
+            PostgresShard unrelated = PostgresShard.create(postgres);
+            String similarTable = "CREATE TABLE %s (id int PRIMARY KEY, weight int); INSERT INTO %1$s VALUES (1, 1)";
+            peer.execute(
+                    similarTable.formatted("z_shared"), "CREATE TABLE empty_parent (serial_number int PRIMARY KEY)");
+            unrelated.execute(similarTable.formatted("unrelated"));
+            shard.execute(similarTable.formatted("a_own"), """
+                    CREATE TABLE empty_parent (serial_number int PRIMARY KEY); CREATE TABLE empty_child (PRIMARY KEY (serial_number)) INHERITS (empty_parent);
+                    CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent); INSERT INTO child VALUES (1), (2);
+                    CREATE TABLE later_parent (id int PRIMARY KEY); INSERT INTO later_parent VALUES (1);
+                    CREATE TYPE state AS ENUM ('new', 'a,b'); CREATE TYPE color AS ENUM ('red');
+                    CREATE TABLE labeled (id int PRIMARY KEY, s state, c color); INSERT INTO labeled VALUES (1, 'new', 'red');
+                    CREATE TABLE bounded (id int PRIMARY KEY, v int[]); INSERT INTO bounded VALUES (1, '[0:1]={1,2}');
+                    CREATE TABLE filler AS SELECT generate_series(1, 5000) id; ALTER TABLE filler ADD PRIMARY KEY (id)""", similarTable.formatted("z_shared"));
+            cluster.execute(peer.formatCreateSource());
+            assertEqualAfterLoad(peer, "TABLE z_shared");
+            configureConnector(shard, "heartbeat.action.query=UPDATE filler SET id = 1 WHERE id = 1");
+            kafka.restartWorker();
+            waitUntil(() -> cluster.execute(formatCreateSource(shard)));
+            waitForError(shard, "heartbeat.action.query");
+            assertRefused("parent", "incomplete");
+
+            // Debezium would repeat a snapshot whose offset it has not stored.
+            String position = shard.queryRows("SELECT pg_current_wal_lsn()").getFirst();
+            waitUntil(() -> assertThat(shard.queryRows(
+                            "SELECT 1 FROM pg_replication_slots WHERE slot_name = '%s' AND confirmed_flush_lsn > '%s'"
+                                    .formatted(shard.name(), position)))
+                    .isNotEmpty());
+            shard.execute("ALTER TYPE color RENAME VALUE 'red' TO 'blue'");
+            configureConnector(shard, "");
+            kafka.restartWorker();
+            assertEqualAfterLoad(shard, "TABLE later_parent");
+            assertEqualAfterLoad(shard, "TABLE child");
+            assertRefused("parent", "inheritance children");
+            assertRefused("empty_parent", "excluded_tables");
+            assertRefused("labeled", "label was renamed");
+            // The source has both tables, so a_own is not a new name of z_shared.
+            assertThat(queryMirror("SELECT count(*) FROM a_own, z_shared")).containsExactly("2");
+            assertThat(compareSource(shard).stdout()).contains("public.bounded: 1 of 65536 key buckets differ");
+
+            shard.execute("ALTER TABLE child NO INHERIT parent; INSERT INTO parent VALUES (3)");
+            configureConnector(shard, NEW_SNAPSHOT);
+            kafka.restartWorker();
+            assertEqualAfterLoad(shard, "TABLE parent");
+            shard.execute(
+                    "ALTER TYPE state ADD VALUE 'paid' BEFORE 'new'",
+                    "INSERT INTO labeled VALUES (2, 'paid')",
+                    "CREATE TABLE later_child (PRIMARY KEY (id)) INHERITS (later_parent)");
+            waitUntil(() -> assertRefused("later_parent", "inheritance children"));
+            assertEqualAfterLoad(shard, "TABLE labeled");
+            cluster.getProcesses().stop();
+            shard.execute("ALTER TYPE state RENAME VALUE 'paid' TO 'settled'");
+            cluster.startStoppedNodes();
+            waitUntil(() -> assertRefused("labeled", "label was renamed"));
+
+            // Nothing tells a similar table from a renamed one, so the operator decides.
+            cluster.execute(unrelated.formatCreateSource());
+            waitUntil(() -> assertRefused("a_own", "can have renamed a table"));
+            cluster.execute("ALTER SOURCE " + unrelated.name() + " RELOAD TABLE a_own");
+            assertEqualAfterLoad(shard, "TABLE a_own");
+            cluster.execute("DROP SOURCE " + peer.name() + ", " + unrelated.name());
+        }
+    }
+
+    private static void assertRefused(String tableName, String expectedMessage) {
+        assertThatThrownBy(() -> queryMirror("TABLE " + tableName))
+                .hasFieldOrPropertyWithValue("SQLState", "55000")
+                .extracting(Throwable::getCause, InstanceOfAssertFactories.THROWABLE)
+                .hasMessageContaining(expectedMessage);
     }
 
     @Test

@@ -34,6 +34,7 @@ abstract class KafkaTestBase extends SourceTestBase {
 
     PostgresShard createShard(TestPostgres server) throws Exception {
         PostgresShard shard = PostgresShard.create(server);
+        // A snapshot without a row leaves no record.
         shard.execute(HEARTBEAT_TABLE);
         configureConnector(shard, "");
         return shard;
@@ -81,7 +82,9 @@ abstract class KafkaTestBase extends SourceTestBase {
                 interval.handling.mode=string
                 include.unknown.datatypes=true
                 %3$s
-                """.formatted(shard.server().getPort(), shard.name(), settings));
+                %4$s
+                """.formatted(
+                        shard.server().getPort(), shard.name(), TestKafka.readHeartbeatSetting(), settings));
     }
 
     String formatCreateSource(SourceShard shard) {

@@ -1,0 +1,18 @@
+# A Kafka source missed inheritance and renamed enum labels
+
+**Wrong results.** Debezium's snapshot of an inheritance parent has the children's rows, but their changes go only to the children's topics, so the parent kept
+those rows as they were. After `ALTER TYPE ... RENAME VALUE`, unchanged rows kept the former label.
+
+| Option | Result |
+| --- | --- |
+| Refuse a table whose snapshot contains another table's rows | Not built. A plain copy of a table gives the same records and would have no remedy, and an empty child gives none. |
+| Refuse a value outside the schema's `allowed` labels | Not built. It needs a later change of such a row, and cannot tell `ADD VALUE` from a rename. |
+| A connection to the database | Not built. Users of this connector often have none. |
+| The heartbeat query, which the connector needs anyway, sends the parents and the labels by OID as a logical decoding message | Chosen. It also replaces PostgreSQL's heartbeat table. |
+
+At 100 heartbeats a second, a report of 2.5 kB would be 21 GB of WAL a day, so a session variable suppresses an unchanged one. The checkpoint keeps the last report.
+A load does not finish without one. The first is compared with the labels in the snapshot's schemas, which finds a rename in between.
+
+**Left.** The DDL shows at the next heartbeat, not at its commit. An array's lower bound is in neither a record nor the catalog, so it stays an assumption; the test checks that `source compare` finds it.
+
+**Test.** `KafkaSourceTest.inheritanceAndRenamedLabelsFailOnlyTheirTables`.
