@@ -1,11 +1,31 @@
-# Debezium skips rows when it restarts at a BEGIN (open)
+# Debezium skips or renumbers changes when it restarts inside a transaction
 
 **Found by** investigating one failure of `KafkaRandomTest`: after a kill of Kafka Connect, no topic had change 3,814 of a transaction of 30,000 rows.
 
-**Reproduction,** with Debezium 3.8.0 and PostgreSQL 18: lock `pg_description`, insert 30,000 rows into an empty table while heartbeats commit, and kill the worker after 6 s.
-Its stored offset is then the BEGIN, with the LSN of the previous commit. The next run sends only rows 18,395 to 30,000, numbered from 1, and an END with `event_count` 11,606.
+**Cause.** The connector assumed that a change keeps its `total_order` across restarts. The source of Debezium 3.8.0 (`WalPositionLocator`, `TransactionMonitor`,
+`BinlogOffsetContext`) has several offsets from which it does not. In most, the topics stay consistent with their END records.
 
-The topics are consistent, so by its code the mirror applies a part of that transaction without an error. If the first run had sent some rows, the two numberings
-conflict, which would explain the test's stall. Neither was run against the mirror. Restarts from an offset inside a transaction, or at a COMMIT, kept the numbering.
+| Stored offset | What the next run does | Mirror before the fix | Now |
+| --- | --- | --- | --- |
+| PostgreSQL's BEGIN, whose `lsn_proc` is the previous commit's end. A later change of the transaction has that LSN. | Skips up to that change, and numbers the rest from 1; END can count 0 | Had row 3 of 1 to 3, or no row | Stops |
+| The delete of a key update, on both databases | Skips the create | Lacked the row, or kept the old one | Stops |
+| Inside a PostgreSQL transaction, with a slot behind a concurrent commit | Repeats that commit's BEGIN, which resets the counter; numbers the rest from 1 | Not run | Adds the shift |
+| The first table of a PostgreSQL `TRUNCATE` (read, not run) | Skips the other tables | | Stops |
+| A heartbeat after a MySQL row event (read, not run) | Repeats its rows with new numbers | | Stops |
+| A heartbeat between PostgreSQL's COMMIT and END (read, not run) | Sends no END | | Stops |
 
-**Untested design.** Fail the tables unless a transaction's change 1 has the LSN of its first BEGIN, and repeated changes have their first LSNs.
+**Fix.** `RestartAuditor` reads an interrupted transaction's records again, and requires each later run's first change to continue the earlier runs: the same number for
+the same change, a predecessor that ends its log record, or for change 1 the LSN of the BEGIN. It runs if a transaction has two BEGINs, no END, or a change of a run that started after its BEGIN.
+END has no run's id, so after a pause of 50 ms before it, the next change must show that the run has continued. The remedy is a new snapshot.
+
+**Not chosen.**
+
+- Refusing every interrupted transaction: on a busy database, nearly each restart would need a snapshot.
+- Comparing every transaction's change 1 with its BEGIN, the first design: they differ whenever `table.include.list` omits a published table, and it misses the other five cases.
+- Comparing repeated changes as they are dropped: the new run's records can be behind the old run's in a partition, and arrive after the transaction is applied.
+- Requiring a setting: exactly-once delivery stores the same offsets.
+
+**Assumption.** A record of the new run reaches its partition within 1 s of the others.
+
+**Tests.** `KafkaRestartTest` fails the task at a chosen record with `max.request.size`, for the first three cases and two correct resumptions. `KafkaRandomTest` can meet a real
+loss by Debezium, which no reader can repair. It takes a new snapshot only if an independent check of the topics confirms the damage, and still compares every answer.

@@ -26,6 +26,10 @@ record CommitId(String id, String logName, long position, long millis) {
                 : new CommitId(prefix, "", position, millis);
     }
 
+    boolean isPostgres() {
+        return logName.isEmpty();
+    }
+
     boolean isAfter(CommitId other) {
         return logName.equals(other.logName) ? position > other.position : millis > other.millis;
     }

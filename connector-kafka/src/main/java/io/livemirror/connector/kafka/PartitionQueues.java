@@ -116,6 +116,17 @@ final class PartitionQueues {
                 .sum();
     }
 
+    /** Returns whether a table's partition has a record from {@code millis} on. */
+    boolean hasChangeFrom(long millis) {
+        return consumer
+                .offsetsForTimes(queues.keySet().stream()
+                        .filter(partition -> !partition.equals(cluster.getTransactionPartition()))
+                        .collect(Collectors.toMap(partition -> partition, _ -> millis)))
+                .values()
+                .stream()
+                .anyMatch(Objects::nonNull);
+    }
+
     /** Returns a test of whether each partition has been fetched up to its present end, or has a queued record that {@code isLater} accepts. */
     BooleanSupplier createEndTest(Predicate<TopicRecord> isLater) {
         discoverPartitions();

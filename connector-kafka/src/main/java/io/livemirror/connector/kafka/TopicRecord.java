@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -73,12 +74,20 @@ record TopicRecord(
 
     /** Returns when the run of Debezium's task that wrote this record started, which its UUID of version 7 tells. */
     long getRunStartMillis() {
+        return UUID.fromString(new String(getRunId(), UTF_8)).getMostSignificantBits() >>> UUID_TIME_SHIFT;
+    }
+
+    boolean hasSameRun(TopicRecord other) {
+        return Arrays.equals(getRunId(), other.getRunId());
+    }
+
+    private byte[] getRunId() {
         Header header = raw.headers().lastHeader("__debezium.context.runId");
         if (header == null) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "a record lacks its run's id; set extended.headers.enabled=true in Debezium");
         }
-        return UUID.fromString(new String(header.value(), UTF_8)).getMostSignificantBits() >>> UUID_TIME_SHIFT;
+        return header.value();
     }
 }

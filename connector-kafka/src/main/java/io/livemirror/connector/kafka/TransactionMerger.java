@@ -9,7 +9,9 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -17,6 +19,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,12 @@ final class TransactionMerger {
 
     /** MySQL's snapshot has a time in whole seconds. The rest lets its last rows reach a slow partition. */
     private static final long SNAPSHOT_MARGIN_MICROS = TimeUnit.SECONDS.toMicros(2);
+
+    /** Two runs of Debezium's task write no records this close together. */
+    private static final long MIN_RESTART_MILLIS = 50;
+
+    private static final String IDLE_MESSAGE =
+            "no transaction arrives; check that Debezium runs, with the heartbeat of docs/kafka.md";
 
     /** The tables must be loaded from the snapshot of the run that started at {@code runStartMillis}. */
     static final class SnapshotException extends CancellationException {
@@ -56,6 +65,12 @@ final class TransactionMerger {
     /** By topic, the latest transaction of which a change was applied or skipped. */
     private final Map<String, CommitId> lastCommits = new HashMap<>();
 
+    /** By transaction id, the BEGIN records that no END has followed yet. */
+    private final Map<String, List<TopicRecord>> openBegins = new HashMap<>();
+
+    private final RestartAuditor auditor;
+
+    private RestartAuditor.Numbering numbering = new RestartAuditor.Numbering(0, 0, 0);
     private long offset;
     private int fingerprint;
     private long firstOffset;
@@ -86,6 +101,7 @@ final class TransactionMerger {
         this.queues = queues;
         this.snapshots = snapshots;
         this.start = start;
+        auditor = new RestartAuditor(cluster, scope);
         applied = new AppliedTransactions(start.positions());
         truncations = new HashMap<>(start.truncations());
         offset = tables.log.getPosition().offset();
@@ -130,11 +146,12 @@ final class TransactionMerger {
                 readSnapshotRows();
             }
             CommitId commit = end.parseCommitId();
+            List<TopicRecord> begins = Objects.requireNonNullElse(openBegins.remove(commit.id()), List.of());
             if (end.raw().offset() < savedOffset) {
                 applied.addTransaction(commit, end.raw().offset());
                 isHistoryProven = end.raw().offset() == savedOffset - 1 && commit.getFingerprint() == savedFingerprint;
             } else if (isHistoryProven) {
-                applyTransaction(end, commit);
+                applyTransaction(begins, end, commit);
             } else {
                 throw new LivemirrorException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -151,17 +168,19 @@ final class TransactionMerger {
             TopicRecord head = queues.getTransactionQueue().peekRecord();
             if (head == null) {
                 findChange(null, 0);
-                fetchRecords(
-                        () -> "no transaction arrives; check that Debezium runs, with the heartbeat of docs/kafka.md");
+                fetchRecords(() -> IDLE_MESSAGE);
             } else if (head.payload().path("status").asText().equals("END")) {
                 return head;
             } else {
+                openBegins
+                        .computeIfAbsent(head.parseCommitId().id(), _ -> new ArrayList<>())
+                        .add(head);
                 queues.getTransactionQueue().removeRecord();
             }
         }
     }
 
-    private void applyTransaction(TopicRecord end, CommitId commit) throws IOException {
+    private void applyTransaction(List<TopicRecord> begins, TopicRecord end, CommitId commit) throws IOException {
         if (applied.isReset(commit)) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -173,15 +192,37 @@ final class TransactionMerger {
         }
         long micros = commit.millis() * 1000;
         CatalogReport previousReport = topicTables.getReport();
-        long changeCount = end.payload().path("event_count").asLong();
-        for (long order = 1; order <= changeCount; order++) {
+        checkUnendedTransactions(end);
+        long auditedMillis = begins.size() > 1 ? end.raw().timestamp() : 0;
+        numbering = begins.size() > 1
+                ? auditTransaction(begins, end, auditedMillis)
+                : RestartAuditor.Numbering.readFromEnd(end);
+        TopicRecord previous = null;
+        long latestRunMillis = 0;
+        for (long order = 1; order <= numbering.changeCount(); order++) {
             TopicRecord change = readChange(commit, order);
+            if (previous == null || !change.hasSameRun(previous)) {
+                latestRunMillis = Math.max(latestRunMillis, change.getRunStartMillis());
+            }
+            previous = change;
             if (order == 1) {
                 micros = change.getSourceMicros();
                 tables.advanceTo(offset, micros);
                 hasOpenChanges = true;
             }
             topicTables.applyChange(change);
+        }
+        // Only a snapshot's run starts inside a transaction without its BEGIN, and the snapshot has that transaction.
+        if (!begins.isEmpty()) {
+            TopicRecord begin = begins.getFirst();
+            boolean needsAudit = auditedMillis != 0
+                    ? latestRunMillis > auditedMillis
+                    : latestRunMillis > begin.raw().timestamp() || !isEndInSameRun(begin, previous, end);
+            if (needsAudit
+                    && !auditTransaction(begins, end, Math.max(end.raw().timestamp(), latestRunMillis))
+                            .equals(numbering)) {
+                throw RestartAuditor.createError(begin);
+            }
         }
         applied.addTransaction(commit, end.raw().offset());
         offset = end.raw().offset() + 2;
@@ -198,6 +239,56 @@ final class TransactionMerger {
             loadMeter = null;
             isCheckpointDue = true;
             commitTransaction();
+        }
+    }
+
+    /** A restart loses the END of a transaction if Debezium has stored the offset of a heartbeat just before it. */
+    private void checkUnendedTransactions(TopicRecord end) throws IOException {
+        // Repeated transactions without changes can precede the rest of an interrupted one.
+        if (openBegins.isEmpty() || RestartAuditor.Numbering.readFromEnd(end).changeCount() == 0) {
+            return;
+        }
+        for (List<TopicRecord> begins : openBegins.values()) {
+            if (!applied.containsTransaction(begins.getFirst().parseCommitId())) {
+                waitForMargin(end.raw().timestamp());
+                auditor.requireEmpty(begins.getFirst(), end.raw().timestamp());
+            }
+        }
+        openBegins.clear();
+    }
+
+    /** END has no run's id. After a pause before it, the next change shows whether the run of {@code begin} has continued. */
+    private boolean isEndInSameRun(TopicRecord begin, @Nullable TopicRecord lastChange, TopicRecord end)
+            throws IOException {
+        long endMillis = end.raw().timestamp();
+        if (endMillis - Objects.requireNonNullElse(lastChange, begin).raw().timestamp() < MIN_RESTART_MILLIS) {
+            return true;
+        }
+        while (true) {
+            findChange(null, 0);
+            List<TopicRecord> heads = queues.getTableQueues().stream()
+                    .flatMap(queue -> Stream.ofNullable(queue.peekRecord()))
+                    .toList();
+            if (!heads.isEmpty()) {
+                return heads.stream()
+                        .anyMatch(head -> head.raw().timestamp() >= endMillis
+                                && head.getRunStartMillis() <= begin.raw().timestamp());
+            }
+            fetchRecords(() -> IDLE_MESSAGE);
+        }
+    }
+
+    private RestartAuditor.Numbering auditTransaction(List<TopicRecord> begins, TopicRecord end, long horizonMillis)
+            throws IOException {
+        waitForMargin(horizonMillis);
+        RestartAuditor.Numbering audited = auditor.auditTransaction(begins, end, horizonMillis);
+        progressNanos = System.nanoTime();
+        return audited;
+    }
+
+    private void waitForMargin(long horizonMillis) throws IOException {
+        while (!queues.hasChangeFrom(horizonMillis + RestartAuditor.MARGIN_MILLIS)) {
+            fetchRecords(() -> IDLE_MESSAGE);
         }
     }
 
@@ -234,8 +325,8 @@ final class TransactionMerger {
                 } else {
                     CommitId headCommit = queue.getHeadCommit();
                     boolean isCurrent = commit != null && headCommit.id().equals(commit.id());
-                    if (isCurrent ? head.getOrder() >= order : !applied.containsTransaction(headCommit)) {
-                        found = isCurrent && head.getOrder() == order ? queue : found;
+                    if (isCurrent ? numbering.getOrder(head) >= order : !applied.containsTransaction(headCommit)) {
+                        found = isCurrent && numbering.getOrder(head) == order ? queue : found;
                         break;
                     }
                     lastCommits.merge(head.raw().topic(), headCommit, (old, next) -> old.isAfter(next) ? old : next);

@@ -1,5 +1,6 @@
 package io.livemirror.distribution.sources;
 
+import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.distribution.fixture.TestMysql;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 /** Runs seeded DML on three shards while nodes, a database, the broker and Kafka Connect are killed. */
@@ -34,7 +36,7 @@ class KafkaRandomTest extends KafkaTestBase {
             }
             for (int step = 0; step < STEP_COUNT; step++) {
                 if (step % 100 == 50) {
-                    queryAfterLoad("SELECT count(*) FROM item");
+                    waitForMirror(shards);
                 }
                 history.executeAndRecord(shards.get(random.nextInt(shards.size())), generateTransaction());
                 switch (step) {
@@ -57,6 +59,7 @@ class KafkaRandomTest extends KafkaTestBase {
                     default -> Thread.sleep(random.nextInt(10));
                 }
             }
+            waitForMirror(shards);
             List<String> expectedRows = new ArrayList<>();
             for (SourceShard shard : shards) {
                 expectedRows.addAll(shard.queryRows("SELECT * FROM item"));
@@ -65,6 +68,26 @@ class KafkaRandomTest extends KafkaTestBase {
             assertThat(queryMirror("SELECT count(*) FROM bulk")).containsExactly("30000");
             history.checkAnswers(50);
         }
+    }
+
+    /** A killed Debezium can damage the transaction at its stored offset. Only then may a source stop, and its remedy must work. */
+    private void waitForMirror(List<SourceShard> shards) throws Exception {
+        FutureTask<List<String>> query = new FutureTask<>(() -> queryAfterLoad("SELECT count(*) FROM item"));
+        Thread.ofPlatform().daemon().start(query);
+        for (; !query.isDone(); Thread.sleep(20)) {
+            for (SourceShard shard : shards) {
+                if (hasJustifiedRefusal(shard)) {
+                    configureConnector(shard, NEW_SNAPSHOT);
+                    kafka.restartWorker();
+                    waitUntil(
+                            () -> assertThat(queryStatus(shard, "state, error")).isEqualTo("active|null"));
+                    configureConnector(shard, "");
+                    waitForMirror(shards);
+                    return;
+                }
+            }
+        }
+        query.get();
     }
 
     private String generateTransaction() {

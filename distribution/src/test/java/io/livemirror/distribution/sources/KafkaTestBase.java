@@ -1,5 +1,7 @@
 package io.livemirror.distribution.sources;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.livemirror.distribution.fixture.TestKafka;
 import io.livemirror.distribution.fixture.TestMysql;
 import io.livemirror.distribution.fixture.TestPostgres;
@@ -9,6 +11,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,18 +48,7 @@ abstract class KafkaTestBase extends SourceTestBase {
     MysqlShard createShard(TestMysql server) throws Exception {
         MysqlShard shard = MysqlShard.create(server);
         shard.execute(HEARTBEAT_TABLE);
-        kafka.configureConnector(shard.name(), """
-                connector.class=io.debezium.connector.mysql.MySqlConnector
-                database.port=%d
-                database.user=root
-                database.server.id=1
-                database.include.list=%s
-                bigint.unsigned.handling.mode=precise
-                enable.time.adjuster=false
-                heartbeat.interval.ms=0
-                schema.history.internal=io.debezium.storage.file.history.FileSchemaHistory
-                schema.history.internal.file.filename=history
-                """.formatted(server.getPort(), shard.name()));
+        configureConnector(shard, "");
         Future<?> _ = heartbeats.scheduleWithFixedDelay(
                 () -> {
                     try {
@@ -70,7 +63,35 @@ abstract class KafkaTestBase extends SourceTestBase {
         return shard;
     }
 
-    void configureConnector(PostgresShard shard, String settings) throws Exception {
+    void configureConnector(SourceShard shard, String settings) throws Exception {
+        if (shard instanceof MysqlShard mysqlShard) {
+            configureMysqlConnector(mysqlShard, settings);
+        } else {
+            configurePostgresConnector((PostgresShard) shard, settings);
+        }
+    }
+
+    private void configureMysqlConnector(MysqlShard shard, String settings) throws Exception {
+        kafka.configureConnector(shard.name(), """
+                connector.class=io.debezium.connector.mysql.MySqlConnector
+                database.port=%1$d
+                database.user=root
+                database.server.id=%3$d
+                database.include.list=%2$s
+                bigint.unsigned.handling.mode=precise
+                enable.time.adjuster=false
+                heartbeat.interval.ms=0
+                schema.history.internal=io.debezium.storage.file.history.FileSchemaHistory
+                schema.history.internal.file.filename=%2$s.history
+                %4$s
+                """.formatted(
+                        shard.server().getPort(),
+                        shard.name(),
+                        Integer.toUnsignedLong(shard.name().hashCode()),
+                        settings));
+    }
+
+    private void configurePostgresConnector(PostgresShard shard, String settings) throws Exception {
         kafka.configureConnector(shard.name(), """
                 connector.class=io.debezium.connector.postgresql.PostgresConnector
                 plugin.name=pgoutput
@@ -85,6 +106,19 @@ abstract class KafkaTestBase extends SourceTestBase {
                 %4$s
                 """.formatted(
                         shard.server().getPort(), shard.name(), TestKafka.readHeartbeatSetting(), settings));
+    }
+
+    /** Returns whether the source has stopped at an interrupted transaction. That fails the test unless its records are really damaged. */
+    boolean hasJustifiedRefusal(SourceShard shard) throws Exception {
+        Matcher refusal =
+                Pattern.compile("restarted inside transaction ([^,]+),").matcher(queryStatus(shard, "error"));
+        if (!refusal.find()) {
+            return false;
+        }
+        assertThat(DebeziumTransaction.isIntact(kafka.readRecords(shard.name()), refusal.group(1)))
+                .as("whether the refused transaction %s is intact", refusal.group(1))
+                .isFalse();
+        return true;
     }
 
     String formatCreateSource(SourceShard shard) {

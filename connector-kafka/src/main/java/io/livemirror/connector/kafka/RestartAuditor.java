@@ -1,0 +1,244 @@
+package io.livemirror.connector.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.connector.runtime.session.SessionScope;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a transaction that several runs of Debezium may have written. A run that resumes inside a transaction can skip, repeat or renumber
+ * changes (journal/bugs/debezium-restart-after-begin.md), so its first change must continue the earlier runs' changes. The auditor reads
+ * the transaction's records again with its own consumer, and keeps a few changes per run.
+ */
+final class RestartAuditor {
+    /** How much later than the other partitions one partition may receive a record. */
+    static final long MARGIN_MILLIS = 1_000;
+
+    private static final Duration FETCH_TIMEOUT = Duration.ofMillis(20);
+
+    /** The run that started at {@code runStartMillis} numbered its changes too low by {@code shift}. */
+    record Numbering(long changeCount, long runStartMillis, long shift) {
+        static Numbering readFromEnd(TopicRecord end) {
+            return new Numbering(end.payload().path("event_count").asLong(), 0, 0);
+        }
+
+        long getOrder(TopicRecord change) {
+            return change.getOrder() + (shift != 0 && change.getRunStartMillis() == runStartMillis ? shift : 0);
+        }
+    }
+
+    /**
+     * @param position PostgreSQL's LSN, or MySQL's binlog position and row index
+     * @param identity the topic, operation, key and position, without what differs between MySQL's replicas
+     * @param isPartial whether Debezium can have further changes for the same log record, which it skips if it resumes here
+     */
+    private record Change(long runStartMillis, long order, long position, String identity, boolean isPartial) {
+        static Change parse(TopicRecord change) {
+            JsonNode source = change.payload().path("source");
+            JsonNode image = change.payload().path(change.getOperation().equals("d") ? "before" : "after");
+            long rowIndex = source.path("row").asLong();
+            long lsn = source.path("lsn").asLong();
+            List<JsonNode> key =
+                    change.getShape().keyNames().stream().map(image::path).toList();
+            return new Change(
+                    change.getRunStartMillis(),
+                    change.getOrder(),
+                    source.has("lsn") ? lsn : (source.path("pos").asLong() << 24) + rowIndex,
+                    List.of(change.raw().topic(), change.getOperation(), key, lsn, rowIndex)
+                            .toString(),
+                    change.startsKeyUpdate() || change.getOperation().equals("t"));
+        }
+    }
+
+    /** The first change of a run, and what the earlier runs have around it. */
+    private static final class Resumption {
+        private final Change first;
+        private @Nullable Change identical;
+        private @Nullable Change predecessor;
+        private boolean hasConflict;
+
+        /** The last change, and the number of changes, that are not after {@code first} in the database's log. */
+        private @Nullable Change lastEarlier;
+
+        private long earlierCount;
+
+        Resumption(Change first) {
+            this.first = first;
+        }
+
+        void addChange(Change change) {
+            if (change.runStartMillis >= first.runStartMillis) {
+                return;
+            }
+            if (change.identity.equals(first.identity)) {
+                identical = change;
+            } else if (change.order == first.order) {
+                hasConflict = true;
+            }
+            if (change.order == first.order - 1) {
+                predecessor = change;
+            }
+            if (change.position <= first.position) {
+                earlierCount++;
+                lastEarlier = lastEarlier == null || change.order > lastEarlier.order ? change : lastEarlier;
+            }
+        }
+
+        /** Returns the number of changes before {@code first} by the one earlier run, or -1 if that run has gaps. */
+        long countPrecedingChanges() {
+            if (identical != null) {
+                return identical.order - 1;
+            }
+            return lastEarlier != null && lastEarlier.order == earlierCount && !lastEarlier.isPartial
+                    ? earlierCount
+                    : -1;
+        }
+    }
+
+    private final KafkaCluster cluster;
+    private final SessionScope scope;
+
+    RestartAuditor(KafkaCluster cluster, SessionScope scope) {
+        this.cluster = cluster;
+        this.scope = scope;
+    }
+
+    /** Fails if the transaction of {@code begin}, whose END is missing, has a change up to {@code horizonMillis}. */
+    void requireEmpty(TopicRecord begin, long horizonMillis) {
+        try (KafkaConsumer<byte[], byte[]> consumer = cluster.openConsumer()) {
+            readChanges(consumer, begin, horizonMillis, _ -> {
+                throw createError(begin);
+            });
+        }
+    }
+
+    /** Returns how the runs up to {@code horizonMillis} numbered the transaction, or fails if they do not provably have each change once. */
+    Numbering auditTransaction(List<TopicRecord> begins, TopicRecord end, long horizonMillis) {
+        TopicRecord begin = begins.getFirst();
+        Numbering numbering = Numbering.readFromEnd(end);
+        NavigableMap<Long, Change> firstChanges = new TreeMap<>();
+        List<Resumption> resumptions = new ArrayList<>();
+        NavigableSet<Long> runStarts;
+        long endRunMillis;
+        try (KafkaConsumer<byte[], byte[]> consumer = cluster.openConsumer()) {
+            runStarts = readChanges(
+                    consumer,
+                    begin,
+                    horizonMillis,
+                    change -> firstChanges.merge(
+                            change.runStartMillis, change, (old, next) -> old.order < next.order ? old : next));
+            // END has no run's id. It stands for the first change of a run that wrote none.
+            endRunMillis = Objects.requireNonNullElse(runStarts.floor(end.raw().timestamp()), 0L);
+            firstChanges.putIfAbsent(
+                    endRunMillis, new Change(endRunMillis, numbering.changeCount + 1, Long.MAX_VALUE, "END", false));
+            firstChanges
+                    .tailMap(begin.raw().timestamp(), false)
+                    .values()
+                    .forEach(first -> resumptions.add(new Resumption(first)));
+            if (!resumptions.isEmpty()) {
+                readChanges(
+                        consumer,
+                        begin,
+                        horizonMillis,
+                        change -> resumptions.forEach(resumption -> resumption.addChange(change)));
+            }
+        }
+        CommitId beginId = begin.parseCommitId();
+        for (Resumption resumption : resumptions) {
+            Change first = resumption.first;
+            boolean hasOwnBegin = begins.stream()
+                    .anyMatch(
+                            other -> Objects.equals(runStarts.floor(other.raw().timestamp()), first.runStartMillis));
+            if (isContinuous(resumption, beginId, hasOwnBegin)) {
+                continue;
+            }
+            // A repeated transaction before this one has reset Debezium's counter, but it still skips only what it has
+            // sent.
+            long shift = resumption.countPrecedingChanges();
+            if (!beginId.isPostgres() || !hasOwnBegin || first.order != 1 || resumptions.size() > 1 || shift <= 0) {
+                throw createError(begin);
+            }
+            return new Numbering(
+                    numbering.changeCount + (endRunMillis == first.runStartMillis ? shift : 0),
+                    first.runStartMillis,
+                    shift);
+        }
+        return numbering;
+    }
+
+    static LivemirrorException createError(TopicRecord boundary) {
+        return new LivemirrorException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "Debezium restarted inside transaction %s, and can have skipped or repeated its changes; %s"
+                        .formatted(boundary.parseCommitId().id(), TopicTables.SNAPSHOT_REMEDY));
+    }
+
+    private static boolean isContinuous(Resumption resumption, CommitId beginId, boolean hasOwnBegin) {
+        Change first = resumption.first;
+        if (resumption.identical != null) {
+            return resumption.identical.order == first.order;
+        }
+        if (resumption.hasConflict || (hasOwnBegin && first.order != 1)) {
+            return false;
+        }
+        if (first.order == 1) {
+            // PostgreSQL's BEGIN has the LSN of the first published change.
+            return !beginId.isPostgres() || hasOwnBegin || first.position == beginId.position();
+        }
+        Change predecessor = resumption.predecessor;
+        if (predecessor == null) {
+            return false;
+        }
+        return predecessor.isPartial
+                ? first.position == predecessor.position
+                : beginId.isPostgres() || first.position > predecessor.position;
+    }
+
+    /** Passes the changes of the transaction of {@code begin} to {@code listener}. Returns the starts of the runs that wrote any record meanwhile. */
+    private NavigableSet<Long> readChanges(
+            KafkaConsumer<byte[], byte[]> consumer, TopicRecord begin, long horizonMillis, Consumer<Change> listener) {
+        String id = begin.parseCommitId().id();
+        long limitMillis = horizonMillis + MARGIN_MILLIS;
+        NavigableSet<Long> runStarts = new TreeSet<>();
+        PartitionQueues queues = new PartitionQueues(cluster, consumer);
+        queues.seekToTime(begin.raw().timestamp() - MARGIN_MILLIS);
+        BooleanSupplier isComplete = queues.createEndTest(head -> head.raw().timestamp() >= limitMillis);
+        do {
+            scope.requireActive();
+            queues.fetchRecords(FETCH_TIMEOUT);
+            PartitionQueues.PartitionQueue boundaries = queues.getTransactionQueue();
+            for (TopicRecord head = boundaries.peekRecord();
+                    head != null && head.raw().timestamp() < limitMillis;
+                    head = boundaries.peekRecord()) {
+                boundaries.removeRecord();
+            }
+            for (PartitionQueues.PartitionQueue queue : queues.getTableQueues()) {
+                for (TopicRecord head = queue.peekRecord(); head != null; head = queue.peekRecord()) {
+                    runStarts.add(head.getRunStartMillis());
+                    if (head.raw().timestamp() >= limitMillis) {
+                        break;
+                    }
+                    if (head.getRunStartMillis() <= horizonMillis
+                            && head.payload().hasNonNull("transaction")
+                            && queue.getHeadCommit().id().equals(id)) {
+                        listener.accept(Change.parse(head));
+                    }
+                    queue.removeRecord();
+                }
+            }
+        } while (!isComplete.getAsBoolean());
+        return runStarts;
+    }
+}
