@@ -13,9 +13,10 @@ from local_cluster import LocalCluster, is_ready, wait_until
 from scenario import Scenario
 
 PROCEDURES = ["alter_table_with_kill", "add_node_with_kill", "drain_node", "back_up_and_restore"]
-# These restart the senders with older sequences or another client, which the background load does not support.
-RESENDING_PROCEDURES = ["upgrade_cluster", "recover_lost_nodes", "recover_lost_disks", "put_back_store_copy"]
+# These restart the senders with older sequences, which the background load does not support.
+RESENDING_PROCEDURES = ["recover_lost_nodes", "recover_lost_disks", "put_back_store_copy"]
 RESTORED_NODE_ID = 20
+MIXED_RELEASE_SECONDS = 10
 
 
 class ProcedureScenario(Scenario):
@@ -68,14 +69,24 @@ class ProcedureScenario(Scenario):
         self.stop_nodes([drained_node], signal.SIGTERM)
         shutil.rmtree(drained_node["data_directory"])
 
+    def get_watermarks(self):
+        return {source: self.call_sender(source, "get_watermark") for source in self.sources}
+
+    def write_backup(self, server_node):
+        self.run_http_command(server_node, "backup", "--to", self.cluster.store.get_location("backup"))
+
     def back_up_and_restore(self):
-        store = self.cluster.store
-        watermarks = {source: self.call_sender(source, "get_watermark") for source in self.sources}
+        watermarks = self.get_watermarks()
         server_node, killed_node = self.random.sample(self.cluster.nodes, 2)
-        with self.run_concurrently(self.run_http_command, server_node, "backup", "--to", store.get_location("backup")):
+        with self.run_concurrently(self.write_backup, server_node):
             time.sleep(self.random.uniform(1, 6))
             with self.restart_nodes([killed_node]):
                 pass
+        self.restore_backup(watermarks)
+
+    def restore_backup(self, watermarks):
+        """Reads a cluster that is restored from the newest backup, which must contain watermarks."""
+        store = self.cluster.store
         self.cluster.run_command(
             "restore", "--from", store.get_location("backup"), "--to", store.get_location("restored")
         )
@@ -104,6 +115,26 @@ class ProcedureScenario(Scenario):
         for source in self.sources:
             self.call_sender(source, "replace_program")
         self.verify_saved_state(watermarks)
+
+    def upgrade_node_by_node(self):
+        """Follows docs/restarts.md. The first upgraded node is killed, and the earlier release's backup is restored."""
+        watermarks = self.get_watermarks()
+        self.write_backup(self.cluster.nodes[0])
+        self.cluster.program = self.options.livemirror
+        for node in self.cluster.nodes:
+            with self.restart_nodes([node], signal.SIGTERM):
+                pass
+            self.wait_for_recovery()
+            if node is self.cluster.nodes[0]:
+                with self.restart_nodes([node]):
+                    pass
+                self.wait_for_recovery()
+            time.sleep(MIXED_RELEASE_SECONDS)
+        for source in self.sources:
+            self.call_sender(source, "kill_ingest")
+            self.call_sender(source, "replace_program")
+            self.call_sender(source, "start_ingest", 3_000)
+        self.restore_backup(watermarks)
 
     def begin_data_loss(self):
         for source in self.sources:

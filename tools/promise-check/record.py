@@ -37,6 +37,7 @@ def parse_options():
         "--server", metavar="HOST:SQL_PORT", help="a node of an empty cluster to use instead of a local one"
     )
     parser.add_argument("--upgrade-from", metavar="COMMAND", help="an older release, which runs until the first fault")
+    parser.add_argument("--node-by-node", action="store_true", help="upgrade without stopping the cluster")
     parser.add_argument("--tls", action="store_true", help="use TLS and passwords on every port")
     parser.add_argument("--weed", metavar="COMMAND", help="SeaweedFS, to use S3 instead of a directory")
     parser.add_argument("--cache-mib", type=int, default=4096, help="each node's S3 cache_size")
@@ -57,7 +58,7 @@ def parse_options():
     parser.add_argument("--time-limit", type=int, default=3_000, help="seconds after which no further fault starts")
     parser.add_argument("--disk-limit-gib", type=int, default=100, help="the record's size that has the same effect")
     parser.add_argument("--healthy-seconds", type=int, default=20, help="the duration of the phase that measures lag")
-    names = sorted({*FAULTS, *PROCEDURES, *RESENDING_PROCEDURES} - {"upgrade_cluster"})
+    names = sorted({*FAULTS, *PROCEDURES, *RESENDING_PROCEDURES})
     parser.add_argument("--faults", nargs="*", choices=names, metavar="FAULT", help="in order, among: %(choices)s")
     parser.add_argument("--shuffle", action="store_true", help="run the faults in a random order")
     parser.add_argument("--seed", type=int, default=1, help="the seed of changes, queries and fault targets")
@@ -68,9 +69,12 @@ def parse_options():
         options.faults = CLIENT_FAULTS if options.server else [name for name in FAULTS if not unavailable.get(name)]
     if any(map(unavailable.get, options.faults)):
         parser.error("pause_store needs --weed, and kill_postgres needs --postgres-bin")
-    options.faults = ["upgrade_cluster"] * bool(options.upgrade_from) + options.faults
-    if options.background_rate and set(options.faults) & set(RESENDING_PROCEDURES):
-        parser.error(f"--background-rate cannot be combined with {RESENDING_PROCEDURES}")
+    if options.upgrade_from:
+        options.faults = ["upgrade_node_by_node" if options.node_by_node else "upgrade_cluster", *options.faults]
+    elif options.node_by_node:
+        parser.error("--node-by-node needs --upgrade-from")
+    if options.background_rate and (options.upgrade_from or set(options.faults) & set(RESENDING_PROCEDURES)):
+        parser.error(f"--background-rate cannot be combined with --upgrade-from or {RESENDING_PROCEDURES}")
     if options.server and (options.tls or options.weed or options.postgres_bin):
         parser.error("--server cannot be combined with --tls, --weed or --postgres-bin")
     if options.server and not set(options.faults) <= set(CLIENT_FAULTS):
