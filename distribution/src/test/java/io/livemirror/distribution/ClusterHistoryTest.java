@@ -79,7 +79,7 @@ class ClusterHistoryTest {
     private static void checkHistory(TestCluster cluster) throws Exception {
         assertThat(cluster.queryRows("""
                 SELECT kind, role_name, query, sqlstate FROM system.query_history
-                WHERE node_id = 2 AND (application_name, sqlstate) IS DISTINCT FROM ('warm-up', '57014') AND (kind <> 'statement' OR sqlstate <> '00000') ORDER BY started_at"""))
+                WHERE node_id = 2 AND (kind <> 'statement' OR sqlstate <> '00000') ORDER BY started_at"""))
                 .containsExactly(
                         "definition|livemirror|CREATE USER ana PASSWORD '***'|00000",
                         "definition|livemirror|GRANT SELECT ON t TO ana|00000",
@@ -91,6 +91,8 @@ class ClusterHistoryTest {
         assertThat(cluster.queryRows("""
                 SELECT scanned_row_count, cpu_ms > 0, duration_ms > 0, queued_ms, snapshot_timestamp = to_timestamp(1), client_address
                 FROM system.query_history WHERE query = 'TABLE t'""")).containsExactly("300|t|t|0|t|127.0.0.1");
+        assertThat(cluster.queryRows("SELECT query FROM system.query_history WHERE application_name = 'warm-up'"))
+                .isEmpty();
         assertThat(cluster.queryRows("SELECT count(*) = count(DISTINCT query_id) FROM system.query_history"))
                 .containsExactly("t");
     }

@@ -42,6 +42,10 @@ public final class Session implements AutoCloseable {
         state.activity.setIdleState(false, state.settings.getValue(Settings.APPLICATION_NAME));
     }
 
+    void markInternal() {
+        state.isInternal = true;
+    }
+
     public SessionActivity getActivity() {
         return state.activity;
     }

@@ -29,6 +29,8 @@ final class SessionState {
 
     private final int sessionRoleId;
     private String snapshotText = "";
+    /** Whether the node opened this session for its own work, which the query history omits. No client can set it. */
+    boolean isInternal;
 
     SessionState(
             SqlService service,

@@ -197,10 +197,22 @@ public final class SqlService implements AutoCloseable {
             String script,
             int maxRowCount,
             Function<ScriptOutcome, T> encoder) {
-        try (MemoryReservation memory =
-                SessionResources.resolve(this, role.id(), role.id()).getMemory().createSessionReservation()) {
+        try (MemoryReservation memory = createReservation(role)) {
             return encoder.apply(collectResults(role, settings, script, maxRowCount, memory));
         }
+    }
+
+    /** Runs a query of the node's own, which the query history omits, and discards its result. */
+    public void runInternalQuery(RoleDefinition role, Map<String, String> settings, String query) {
+        try (MemoryReservation memory = createReservation(role);
+                Session session = openSession(role, settings, "", new TextResultCollector(1, memory), () -> {})) {
+            session.markInternal();
+            session.executeScript(query, 1);
+        }
+    }
+
+    private MemoryReservation createReservation(RoleDefinition role) {
+        return SessionResources.resolve(this, role.id(), role.id()).getMemory().createSessionReservation();
     }
 
     private ScriptOutcome collectResults(

@@ -69,6 +69,9 @@ final class StatementTrace {
     }
 
     private void recordEntry(String sqlState) {
+        if (state.isInternal) {
+            return;
+        }
         SessionActivity activity = state.activity;
         state.service
                 .environment

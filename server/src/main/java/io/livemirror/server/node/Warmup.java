@@ -110,7 +110,7 @@ final class Warmup {
             catalog.roles().values().stream()
                     .filter(RoleDefinition::canLogin)
                     .max(Comparator.comparing(RoleDefinition::administrator))
-                    .ifPresent(role -> sql.runScript(role, SETTINGS, query, 1).requireSuccess());
+                    .ifPresent(role -> sql.runInternalQuery(role, SETTINGS, query));
             return true;
         } catch (LivemirrorException e) {
             LOGGER.info("A warm-up query ended early: {}", e.getMessage());
