@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MovePlannerTest {
     private Catalog catalog = Catalog.createInitial("test");
@@ -159,14 +161,16 @@ class MovePlannerTest {
                 .toList();
     }
 
-    @Test
-    void nothingIsRemovedWhileAReplicaCatchesUp() {
-        weights = _ -> 10;
+    /** Without the bound on arrivals, the new node would receive its whole share at once. */
+    @ParameterizedTest
+    @CsvSource({"1, 8", "2, 4", "3, 3", "10, 2"})
+    void arrivalsAreBoundedAndNothingIsRemovedWhileAReplicaCatchesUp(double weight, int expectedArrivalCount) {
+        weights = _ -> weight;
         addNodes(1, 3, 1);
-        addSources(12);
+        addSources(48);
         addNodes(4, 4, 1);
         List<SourceDefinition> firstRound = planRound(Set.of(1, 2, 3, 4));
-        assertThat(firstRound).hasSize(2);
+        assertThat(firstRound).hasSize(expectedArrivalCount);
         edit(editor -> firstRound.forEach(editor::putSource));
         assertThat(planRound(Set.of(1, 2, 3))).isEmpty();
     }
