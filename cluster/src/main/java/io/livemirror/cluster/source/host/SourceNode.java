@@ -243,8 +243,9 @@ public final class SourceNode implements IngestService, ServingStores {
         warmUp.addSample(
                 clock.getMicros(),
                 replicas.values().stream().anyMatch(SourceReplica::isVoting)
-                        && replicas.values().stream()
-                                .noneMatch(replica -> replica.getState().isRebuilding()));
+                        && WarmUpMonitor.isWorking(replicas.values().stream()
+                                .map(SourceReplica::getState)
+                                .toList()));
     }
 
     /** {@code meter} must not block. */

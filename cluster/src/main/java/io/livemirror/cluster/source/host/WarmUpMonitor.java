@@ -1,7 +1,9 @@
 package io.livemirror.cluster.source.host;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -47,7 +49,17 @@ final class WarmUpMonitor {
         return nowMicros >= nextSampleMicros;
     }
 
-    /** {@code isWorking} means that the node has a voter, and rebuilds no replica. */
+    /**
+     * Returns whether replicas in {@code states} give the node its usual work. Its compilers are also idle while most replicas wait for
+     * a leader, but a few sources without a quorum must not keep the others cold.
+     */
+    static boolean isWorking(List<ReplicaState> states) {
+        return states.stream().noneMatch(ReplicaState::isRebuilding)
+                && Collections.frequency(states, ReplicaState.WAITING)
+                        <= states.stream().filter(ReplicaState::isUpToDate).count();
+    }
+
+    /** {@code isWorking} means that the node has a voter, and that {@link #isWorking} holds for its replicas. */
     void addSample(long nowMicros, boolean isWorking) {
         nextSampleMicros = nowMicros + SAMPLE_INTERVAL_MICROS;
         if (!isWorking) {

@@ -1,7 +1,13 @@
 package io.livemirror.cluster.source.host;
 
+import static io.livemirror.cluster.source.host.ReplicaState.LOG_ONLY;
+import static io.livemirror.cluster.source.host.ReplicaState.RESTORING;
+import static io.livemirror.cluster.source.host.ReplicaState.WAITING;
+import static io.livemirror.cluster.source.host.ReplicaState.WARM;
+import static io.livemirror.cluster.source.host.ReplicaState.WARMING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WarmUpMonitorTest {
@@ -17,6 +23,15 @@ class WarmUpMonitorTest {
         assertThat(runFor(WarmUpMonitor.WINDOW_MICROS, true)).isFalse();
         assertThat(runFor(STEP_MICROS, true)).isTrue();
         assertThat(monitor.hasWarmedUp(nowMicros - STEP_MICROS, nowMicros)).isFalse();
+    }
+
+    @Test
+    void nodeIsNotWorkingWhileMostReplicasWaitForALeader() {
+        assertThat(WarmUpMonitor.isWorking(List.of(LOG_ONLY, WAITING))).isFalse();
+        assertThat(WarmUpMonitor.isWorking(List.of(WARMING, WAITING, WAITING))).isFalse();
+        assertThat(WarmUpMonitor.isWorking(List.of(WARMING, WARM, RESTORING))).isFalse();
+        assertThat(WarmUpMonitor.isWorking(List.of(WARMING, WAITING))).isTrue();
+        assertThat(WarmUpMonitor.isWorking(List.of(LOG_ONLY))).isTrue();
     }
 
     @Test
