@@ -56,12 +56,13 @@ public final class Benchmark {
 
     public Report runBenchmark() throws IOException, SQLException, InterruptedException {
         report.putFigure("scenario", settings.scenario().toString());
-        boolean isLarge = settings.workload().kind() == WorkloadKind.LARGE;
-        if (isLarge) {
+        boolean evictsPageCache = settings.evictsPageCache() && cluster != null;
+        report.putFigure("evicts_page_cache", evictsPageCache);
+        if (settings.workload().kind() == WorkloadKind.LARGE) {
             reportScale();
         }
         History history;
-        try (var _ = isLarge && cluster != null ? new PageCacheEvictor(cluster) : null) {
+        try (var _ = cluster != null && evictsPageCache ? new PageCacheEvictor(cluster) : null) {
             history = recordHistory();
         }
         if (settings.historyFile() != null) {
@@ -81,7 +82,6 @@ public final class Benchmark {
         Workload workload = settings.workload();
         report.putFigure("payload_length", workload.payloadLength());
         report.putFigure("has_narrow_rows", workload.payloadLength() < Workload.DEFAULT_PAYLOAD_LENGTH);
-        report.putFigure("evicts_page_cache", cluster != null);
         int nodeCount = endpoints.sqlAddresses().size();
         double rowCountPerNode = (double) workload.rowCount() * Math.min(SERVING_REPLICA_COUNT, nodeCount) / nodeCount;
         report.putFigure(

@@ -30,4 +30,5 @@ public record BenchmarkSettings(
         List<Integer> sourceIndexes,
         long startMicros,
         @Nullable Path historyFile,
-        boolean createsIndexes) {}
+        boolean createsIndexes,
+        boolean evictsPageCache) {}

@@ -85,6 +85,11 @@ public final class BenchCommand extends MeasurementCommand {
     boolean createsIndexes;
 
     @Option(
+            names = "--evict-page-cache",
+            description = "Keeps the local nodes' files out of the page cache, as --workload large always does.")
+    boolean evictsPageCache;
+
+    @Option(
             names = "--inject",
             paramLabel = "DEFECT",
             description = "Corrupts one transaction, which must fail the run. One of: ${COMPLETION-CANDIDATES}.")
@@ -213,6 +218,7 @@ public final class BenchCommand extends MeasurementCommand {
         WorkloadOptions.checkOption(
                 !createsIndexes || workload.kind().getTables().contains(Table.PARCEL),
                 "--indexes needs a workload with the table parcel");
+        WorkloadOptions.checkOption(isLocal || !evictsPageCache, "--evict-page-cache needs local nodes");
         boolean hasMemoryLimit = isLocal || clusterOptions.memory != null;
         long memoryLimitBytes = hasMemoryLimit
                 ? NodeConfig.parseMemory(clusterOptions.getMemory(getMaxDefaultGibibytes()))
@@ -232,6 +238,7 @@ public final class BenchCommand extends MeasurementCommand {
                 workloadOptions.listSourceIndexes(),
                 workloadOptions.getStartMicros(),
                 historyFile,
-                createsIndexes);
+                createsIndexes,
+                evictsPageCache || workload.kind() == WorkloadKind.LARGE);
     }
 }
