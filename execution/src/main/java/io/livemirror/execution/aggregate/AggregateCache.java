@@ -7,6 +7,8 @@ import io.livemirror.execution.aggregate.ScanAggregate.Shape;
 import io.livemirror.execution.scan.ColumnRange;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.TableHistory;
+import io.livemirror.execution.memory.MemoryPool;
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -75,6 +77,7 @@ final class AggregateCache {
     private final Clock clock;
     private final AtomicLong retainedBytes = new AtomicLong();
     private volatile long nextStandbyScanNanos;
+    private volatile LongSupplier borrowableBytes = () -> 0;
     private final Map<Shape, List<Query>> queriesByShape = new HashMap<>();
     private final SequencedSet<Query> queriesByLastUse = new LinkedHashSet<>();
     private final Map<Integer, String> largeSourceNames = new ConcurrentHashMap<>();
@@ -86,10 +89,15 @@ final class AggregateCache {
 
     AggregateCache(long totalLimitBytes, Clock clock, int minPartialRowCount) {
         this.minPartialRowCount = minPartialRowCount;
-        deletedRows = new DeletedRowCache(() -> totalLimitBytes - retainedBytes.get(), clock);
+        deletedRows = new DeletedRowCache(() -> totalLimitBytes - retainedBytes.get() + borrowableBytes.getAsLong(), clock);
         limitBytes = totalLimitBytes - totalLimitBytes / DELETED_ROW_SHARE_DIVISOR;
         this.clock = clock;
         nextStandbyScanNanos = clock.getMonotonicNanos();
+    }
+
+    /** Lets the deleted rows also use half of what queries have not reserved of {@code queryHeap}. */
+    void borrowFrom(MemoryPool queryHeap) {
+        borrowableBytes = () -> (queryHeap.getLimitBytes() - queryHeap.getReservedBytes()) / 2;
     }
 
     long getRetainedBytes() {

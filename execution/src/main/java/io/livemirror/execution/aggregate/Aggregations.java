@@ -13,6 +13,7 @@ import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.Aggregate.Step;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.TableHistory;
+import io.livemirror.execution.memory.MemoryPool;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ public final class Aggregations {
     static final long MIN_LONG_SCAN_ROW_COUNT = 1 << 26;
 
     private Aggregations() {}
+
+    /** Lets the aggregate cache use a part of {@code queryHeap} while no query reserves it. */
+    public static void lendToCache(MemoryPool queryHeap) {
+        AggregateCache.SHARED.borrowFrom(queryHeap);
+    }
 
     public static BlockingOperator create(Aggregate node, OperatorContext context) {
         return create(node, context, null);

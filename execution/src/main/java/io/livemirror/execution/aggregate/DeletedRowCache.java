@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 /** The {@link DeletedRowLog} of each table and source, and the memory that they share. Thread-safe. */
 final class DeletedRowCache {
     private static final long EVICTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final double EVICTION_FRACTION = 0.75;
 
     private final LongSupplier limitBytes;
     private final Clock clock;
@@ -39,6 +40,11 @@ final class DeletedRowCache {
 
     boolean hasRoom() {
         return retainedBytes.get() <= limitBytes.getAsLong();
+    }
+
+    /** Returns whether old chunks must be evicted, so that the values of the newest ones, which all queries need, still fit. */
+    boolean isNearlyFull() {
+        return retainedBytes.get() > EVICTION_FRACTION * limitBytes.getAsLong();
     }
 
     void addBytes(long byteCount) {

@@ -217,9 +217,9 @@ final class DeletedRowLog {
     private void evictChunks(long callerTimestamp) {
         long neededTimestamp = Math.min(callerTimestamp, findNeededTimestamp());
         while (!chunks.isEmpty()
-                && (cache.hasRoom()
-                        ? chunks.getFirst().throughTimestamp + REORDERING_MICROS <= neededTimestamp
-                        : chunks.getFirst().throughTimestamp <= callerTimestamp)) {
+                && (cache.isNearlyFull()
+                        ? chunks.getFirst().throughTimestamp <= callerTimestamp
+                        : chunks.getFirst().throughTimestamp + REORDERING_MICROS <= neededTimestamp)) {
             chunks.removeFirst().blocks.forEach(DeletedRowBlock::stopSharing);
         }
     }

@@ -9,6 +9,7 @@ import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scan.ThreadedContext;
 import io.livemirror.storage.SnapshotPin;
+import io.livemirror.execution.memory.MemoryPool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,7 +48,7 @@ class StoredAggregateCacheTest {
         }
     }
 
-    /** An idle query keeps the shared values until they overflow the memory, which must stay bounded. */
+    /** An idle query keeps the shared values until they nearly fill the memory, which must keep room for the newest. */
     @Test
     void severalPartialsAreCorrectedWithoutSharedValues(@TempDir Path directory) throws IOException {
         try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 512)) {
@@ -66,8 +67,32 @@ class StoredAggregateCacheTest {
                 assertThat(checkAnswer(parcels, cache, node, parcels.nowMicros, directory) > 0)
                         .isEqualTo(run == 0);
             }
-            assertThat(maxRetainedBytes).isBetween(1_150_000L, 1_300_000L);
+            assertThat(maxRetainedBytes).isBetween(900_000L, 1_200_000L);
             checkAnswer(parcels, cache, idleNode, parcels.nowMicros, directory);
+        }
+    }
+
+    @Test
+    void deletedRowsReturnBorrowedMemoryWhenQueriesReserveIt(@TempDir Path directory) throws IOException {
+        try (ParcelStore parcels = new ParcelStore(directory.resolve("spill"), 512)) {
+            AggregateCache cache = new AggregateCache(600_000, parcels, 2 * ROW_COUNT);
+            MemoryPool queryHeap = new MemoryPool(4_000_000);
+            cache.borrowFrom(queryHeap);
+            parcels.loadRows(5 * ROW_COUNT);
+            Aggregate idleNode = parcels.createDashboard("count", 2, 1_000_000);
+            checkAnswer(parcels, cache, idleNode, parcels.nowMicros, directory);
+            DeletedRowCache deletedRows = cache.findQuery(ScanAggregate.tryCreate(idleNode, EvaluationContext.UTC))
+                    .getDeletedRows();
+            for (int run = 0; run <= 40; run++) {
+                if (run == 40) {
+                    assertThat(deletedRows.getRetainedBytes()).isGreaterThan(1_200_000);
+                    queryHeap.createReservation().resize(3_500_000, "a test query");
+                }
+                parcels.updateRows(100_000, 1000);
+                checkAnswer(
+                        parcels, cache, parcels.createDashboard("count", 1, 1_000_000), parcels.nowMicros, directory);
+            }
+            assertThat(deletedRows.getRetainedBytes()).isLessThan(850_000);
         }
     }
 

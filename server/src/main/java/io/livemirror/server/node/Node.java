@@ -1,5 +1,6 @@
 package io.livemirror.server.node;
 
+import io.livemirror.execution.aggregate.Aggregations;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogPropagator;
 import io.livemirror.catalog.CatalogService;
@@ -209,6 +210,7 @@ final class Node {
         attachments.attachService(queries);
         // Services close in reverse order, so this precedes the closing of the stores.
         addService((AutoCloseable) storage::keepRowCopies);
+        Aggregations.lendToCache(queries.getMemoryPool());
         addService(MemoryBalancer.start(
                 memory, storageBudget, queries.getMemoryPool().getNativePool()));
         ConnectorHost connectors = addService(ConnectorHost.start(
