@@ -47,7 +47,7 @@ public final class FileColumnReader implements EncodedColumn {
     private static final int MAX_SPARSE_ROWS_PER_BLOCK = 96;
 
     /** A load from the disk counts as this many from the page cache, and as twice that while the pool is full. */
-    private static final int DISK_LOAD_WEIGHT = 2;
+    private static final int DISK_LOAD_WEIGHT = 8;
 
     private static final int[] FIRST_ROW_INDEX = {0};
 
@@ -64,6 +64,12 @@ public final class FileColumnReader implements EncodedColumn {
     private @Nullable ColumnBlock block;
 
     private int lastIndex = -2;
+
+    /** The result of the last {@link #readHeader}, and its packing once that is needed. A load needs both several times. */
+    private @Nullable BlockHeader lastHeader;
+
+    private @Nullable BitPacking lastPacking;
+    private int lastHeaderIndex;
 
     /** By block index. A scan that misses the pool needs each several times, and other readers do not allocate this. */
     private @Nullable BitPacking @Nullable [] packings;
@@ -312,8 +318,13 @@ public final class FileColumnReader implements EncodedColumn {
     }
 
     BlockHeader readHeader(int blockIndex) {
-        return FileFormat.readBlockHeader(
-                getDirectory(), blockIndex, Math.min(BLOCK_ROW_COUNT, column.rowCount - (blockIndex << BLOCK_SHIFT)));
+        if (lastHeader == null || blockIndex != lastHeaderIndex) {
+            int rowCount = Math.min(BLOCK_ROW_COUNT, column.rowCount - (blockIndex << BLOCK_SHIFT));
+            lastHeader = FileFormat.readBlockHeader(getDirectory(), blockIndex, rowCount);
+            lastHeaderIndex = blockIndex;
+            lastPacking = null;
+        }
+        return lastHeader;
     }
 
     @Override
@@ -353,9 +364,7 @@ public final class FileColumnReader implements EncodedColumn {
 
     private ColumnBlock pinBlock(int blockIndex) {
         BlockHeader header = readHeader(blockIndex);
-        int plainBytes = getBitCount(blockIndex) == 0
-                ? getExtent(blockIndex).size()
-                : getPacking(blockIndex, header).plainBytes();
+        int plainBytes = getPlainBytes(blockIndex);
         if (blockIndex != lastIndex) {
             readBlockCount++;
             if (Thread.currentThread() instanceof BlockReadCounter counter) {
@@ -533,7 +542,7 @@ public final class FileColumnReader implements EncodedColumn {
         if (getBitCount(index) == 0) {
             return plain;
         }
-        BitPacking.PackedBytes packed = getPacking(index, readHeader(index)).tryPackBlock(plain.toArray(Layouts.BYTE));
+        BitPacking.PackedBytes packed = getPacking(index).tryPackBlock(plain.toArray(Layouts.BYTE));
         if (packed == null
                 || Checksums.computeChecksum(packed.data(), 0, packed.data().length)
                         != getExtent(index).checksum()) {
@@ -545,7 +554,7 @@ public final class FileColumnReader implements EncodedColumn {
     private BitPacking getPacking(int blockIndex) {
         BitPacking packing = packings == null ? null : packings[blockIndex];
         if (packing == null) {
-            packing = getPacking(blockIndex, readHeader(blockIndex));
+            packing = readPacking(blockIndex);
             if (packings != null) {
                 packings[blockIndex] = packing;
             }
@@ -553,11 +562,13 @@ public final class FileColumnReader implements EncodedColumn {
         return packing;
     }
 
-    private BitPacking getPacking(int blockIndex, BlockHeader header) {
-        BitPacking packing = BitPacking.findLayout(header);
+    private BitPacking readPacking(int blockIndex) {
+        BlockHeader header = readHeader(blockIndex);
+        BitPacking packing = lastPacking != null ? lastPacking : BitPacking.findLayout(header);
         if (packing == null) {
             throw createPackingError(blockIndex);
         }
+        lastPacking = packing;
         return packing;
     }
 

@@ -55,6 +55,14 @@ class RecordLayoutTest {
             overlaid.gather(rowIndexes, 0, rowCount, values);
             List<Object> expected = RandomColumn.decodeAll(columns.get(columnId).column());
             assertThat(RandomColumn.listValues(overlaid.getType(), values)).isEqualTo(expected);
+            int[] someIndexes = random.ints(1 + random.nextInt(40), 0, rowCount)
+                    .sorted()
+                    .distinct()
+                    .toArray();
+            values.reset();
+            overlaid.gather(someIndexes, 0, someIndexes.length, values);
+            assertThat(RandomColumn.listValues(overlaid.getType(), values))
+                    .isEqualTo(IntStream.of(someIndexes).mapToObj(expected::get).toList());
             assertThat(IntStream.range(0, rowCount))
                     .allMatch(row -> overlaid.isNull(row) == (expected.get(row) == null));
             overlaid.releaseBlocks();

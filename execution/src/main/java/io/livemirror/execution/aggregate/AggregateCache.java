@@ -4,11 +4,10 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.aggregate.ScanAggregate.Shape;
+import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.scan.ColumnRange;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.TableHistory;
-import io.livemirror.execution.memory.MemoryPool;
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +89,8 @@ final class AggregateCache {
 
     AggregateCache(long totalLimitBytes, Clock clock, int minPartialRowCount) {
         this.minPartialRowCount = minPartialRowCount;
-        deletedRows = new DeletedRowCache(() -> totalLimitBytes - retainedBytes.get() + borrowableBytes.getAsLong(), clock);
+        deletedRows =
+                new DeletedRowCache(() -> totalLimitBytes - retainedBytes.get() + borrowableBytes.getAsLong(), clock);
         limitBytes = totalLimitBytes - totalLimitBytes / DELETED_ROW_SHARE_DIVISOR;
         this.clock = clock;
         nextStandbyScanNanos = clock.getMonotonicNanos();

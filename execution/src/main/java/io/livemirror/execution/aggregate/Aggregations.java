@@ -2,6 +2,7 @@ package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.BlockingOperator;
 import io.livemirror.execution.operator.ColumnFilter;
@@ -13,7 +14,6 @@ import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.plan.PlanNode.Aggregate.Step;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.storage.TableHistory;
-import io.livemirror.execution.memory.MemoryPool;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

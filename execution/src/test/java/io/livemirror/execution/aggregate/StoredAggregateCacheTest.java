@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.io.LocalFile;
 import io.livemirror.execution.expression.EvaluationContext;
+import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.operator.MorselSource;
 import io.livemirror.execution.plan.PlanNode.Aggregate;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scan.ThreadedContext;
 import io.livemirror.storage.SnapshotPin;
-import io.livemirror.execution.memory.MemoryPool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.livemirror.server.node;
 
-import io.livemirror.execution.aggregate.Aggregations;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogPropagator;
 import io.livemirror.catalog.CatalogService;
@@ -38,6 +37,7 @@ import io.livemirror.core.memory.HeapShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.definition.ddl.RoleStatements;
 import io.livemirror.definition.security.ScramVerifier;
+import io.livemirror.execution.aggregate.Aggregations;
 import io.livemirror.execution.memory.SpillSpace;
 import io.livemirror.objectstore.DirectoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;

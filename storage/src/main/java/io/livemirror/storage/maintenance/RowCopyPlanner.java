@@ -25,10 +25,10 @@ final class RowCopyPlanner {
 
     private static final int MAX_TASK_ROW_COUNT = 1 << 22;
 
-    /** Of {@link FileData#computeLoadCost}. A full pool admits a block at its second load, so two are normal. */
-    private static final double MIN_LOAD_COST = 3.5;
+    /** Of {@link FileData#computeLoadCost}. Writing a copy costs about as much, and a short lack of memory causes less. */
+    private static final double MIN_LOAD_COST = 14;
 
-    private static final double MIN_FURTHER_LOAD_COST = 1.5;
+    private static final double MIN_FURTHER_LOAD_COST = 6;
 
     /** The files of the newest rows are soon rewritten. */
     private static final int RECENT_ROW_ID_COUNT = 1 << 21;

@@ -29,6 +29,7 @@ record RowCopyTask(SourceContext context, int tableId, List<RowGroup> groups, Li
         RowCopyFiles files = context.objects().getRowCopyFiles();
         try (ObjectOutput output =
                 files.createOutput(RowCopy.formatKey(context.sourceId(), tableId, group), columnIds)) {
+            output.setSpillKind("row_copy");
             layout.writePages(output);
             return new RowCopy(() -> layout, output.openLocalFile(), files);
         }
