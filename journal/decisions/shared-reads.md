@@ -18,9 +18,19 @@ start 0.1 s apart. Each figure is the median of three runs, or the mean of two. 
 The first guess was that following is enough. But a morsel of these columns has 12 MB, so the leaders evicted each other's blocks before a follower had a slot.
 Segments cost more requests, so a scan uses them only beside another one.
 
+## Scans that do not alternate
+
+With random turns, the four scans of `SharedScanOrderTest` read the table 2.03 times, against its limit of 2, and the test had been changed to even turns. It now has both.
+These are the mean reads of the table in a model of that test, with 10 or 12 seeds. No run on a node was made.
+
+| Announcement that a scan follows | Cache of 8 morsels | Of 2.8 |
+| --- | --- | --- |
+| The newest of 32 | 2.10 | 2.33 |
+| The oldest of the newest 32, then the rest of 64 | 1.89 | 3.19 |
+| The same, with a window that grows at a hit and halves at a miss; chosen | 1.82 | 2.34 |
+
 ## Limits
 
 - Admission runs two or three of one role's long scans at a time, which bounds their sharing.
 - A scan that streams rows keeps its order, because failover resumes it by row count. Scans on workers and of writable tables do not take part.
-- The scans must alternate evenly. With random turns of whole morsels, the four scans of `SharedScanOrderTest` read the table 2.03 times.
 - Downloads were already shared, through the object cache.

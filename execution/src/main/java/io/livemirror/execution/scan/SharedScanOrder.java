@@ -24,7 +24,7 @@ final class SharedScanOrder {
     private static final int SEGMENT_ROW_COUNT = 16 * EncodedColumn.BLOCK_ROW_COUNT;
 
     /** The blocks of older announcements have left the pool. */
-    private static final int ANNOUNCEMENT_COUNT = 32;
+    private static final int ANNOUNCEMENT_COUNT = 64;
 
     private static final AtomicReferenceArray<@Nullable Announcement> ANNOUNCEMENTS =
             new AtomicReferenceArray<>(ANNOUNCEMENT_COUNT);
@@ -39,6 +39,10 @@ final class SharedScanOrder {
     private Map<RowGroupKey, List<Integer>> morselIndexesByRowGroup = Map.of();
     private int nextSegmentIndex;
     private boolean hasConcurrentScan;
+    /** How many of the latest announcements seem to be in the pool. The oldest of them is read first, before it leaves. */
+    private int cachedAnnouncementCount = 1;
+
+    private final AtomicLong coldReadCount = new AtomicLong();
     private volatile List<Integer> coldColumnIds = List.of();
 
     private record RowGroupKey(int sourceId, long firstRowId) {}
@@ -46,7 +50,7 @@ final class SharedScanOrder {
     private record Announcement(
             Object scanId, int tableId, List<Integer> columnIds, RowGroupKey rowGroup, int fromRow, int toRow) {}
 
-    private record Segments(Morsel rows, int count) {}
+    private record Segments(Morsel rows, int count, boolean wasAnnounced) {}
 
     /** {@code sharingListener} runs whenever another scan reads the same columns. */
     SharedScanOrder(int tableId, List<Integer> columnIds, List<Morsel> morsels, Runnable sharingListener) {
@@ -59,6 +63,7 @@ final class SharedScanOrder {
     /** Records the columns that a morsel has read from the disk. The order is ascending until the first call. */
     void recordDiskReads(List<Integer> readColumnIds) {
         coldColumnIds = readColumnIds;
+        coldReadCount.incrementAndGet();
     }
 
     /** Passes as many segments as a morsel has to {@code scanner}. After one call per morsel, each row has been passed once. */
@@ -67,9 +72,18 @@ final class SharedScanOrder {
             Segments segments = takeSegments(remainingCount);
             remainingCount -= segments.count;
             if (segments.rows.fromRow() < segments.rows.toRow()) {
+                long previousReadCount = coldReadCount.get();
                 scanner.accept(segments.rows);
+                if (segments.wasAnnounced) {
+                    recordAnnouncedRead(coldReadCount.get() == previousReadCount);
+                }
             }
         }
+    }
+
+    private synchronized void recordAnnouncedRead(boolean wasCached) {
+        cachedAnnouncementCount =
+                Math.clamp(wasCached ? cachedAnnouncementCount + 1 : cachedAnnouncementCount / 2, 1, ANNOUNCEMENT_COUNT);
     }
 
     private synchronized Segments takeSegments(int maxCount) {
@@ -94,14 +108,15 @@ final class SharedScanOrder {
         if (hasConcurrentScan) {
             sharingListener.run();
         }
-        return new Segments(rows, endIndex - startIndex);
+        return new Segments(rows, endIndex - startIndex, announcedIndex >= 0);
     }
 
-    /** Returns the most recently announced segment that this scan still needs, or -1. Sets {@link #hasConcurrentScan}. */
+    /** Returns an announced segment that this scan still needs, or -1. Sets {@link #hasConcurrentScan}. */
     private int findAnnouncedSegment() {
         hasConcurrentScan = false;
         long endSequence = NEXT_SEQUENCE.get();
-        for (int age = 1; age <= ANNOUNCEMENT_COUNT; age++) {
+        for (int rank = 0; rank < ANNOUNCEMENT_COUNT; rank++) {
+            int age = rank < cachedAnnouncementCount ? cachedAnnouncementCount - rank : rank + 1;
             Announcement announcement = ANNOUNCEMENTS.get(Math.floorMod(endSequence - age, ANNOUNCEMENT_COUNT));
             if (announcement != null
                     && !announcement.scanId.equals(scanId)

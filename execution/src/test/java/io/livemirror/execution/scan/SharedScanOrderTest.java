@@ -1,5 +1,9 @@
 package io.livemirror.execution.scan;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.IntBinaryOperator;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.encoding.EncodedColumn;
@@ -54,9 +58,21 @@ class SharedScanOrderTest {
         }
     }
 
-    /** The scans start one after another, and advance in turn over a small cache. */
+    /** The last scan starts when 61% of the table has been read, so no order reads it less than 1.61 times. */
     @Test
-    void eachScanReadsEveryMorselOnceAndMostReadsAreShared() {
+    void scansThatAlternateShareNearlyAllReads() {
+        assertThat(countTableReads((step, scanCount) -> step % scanCount)).isLessThan(1.65);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void scansInRandomOrderShareMostReads(long seed) {
+        Random random = new Random(seed);
+        assertThat(countTableReads((_, scanCount) -> random.nextInt(scanCount))).isLessThan(2);
+    }
+
+    /** Runs scans that start one after another over a small cache, and checks that each reads every block once. */
+    private double countTableReads(IntBinaryOperator scanChooser) {
         List<SharedScanOrder> scans = new ArrayList<>();
         List<List<Integer>> takenIndexes = new ArrayList<>();
         int[] callCounts = new int[SCAN_COUNT];
@@ -66,7 +82,7 @@ class SharedScanOrderTest {
                 scans.add(new SharedScanOrder(-7, List.of(1, 2 + step), morsels, () -> {}));
                 takenIndexes.add(new ArrayList<>());
             }
-            int scanIndex = step % scans.size();
+            int scanIndex = scanChooser.applyAsInt(step, scans.size());
             if (callCounts[scanIndex]++ < MORSEL_COUNT) {
                 scans.get(scanIndex)
                         .scanNextRows(rows -> readBlocks(scans.get(scanIndex), rows, takenIndexes.get(scanIndex)));
@@ -77,6 +93,6 @@ class SharedScanOrderTest {
                         .isEqualTo(IntStream.range(0, MORSEL_COUNT * MORSEL_BLOCK_COUNT)
                                 .boxed()
                                 .toList()));
-        assertThat(diskReadCount).isLessThan(2 * MORSEL_COUNT * MORSEL_BLOCK_COUNT);
+        return (double) diskReadCount / (MORSEL_COUNT * MORSEL_BLOCK_COUNT);
     }
 }
