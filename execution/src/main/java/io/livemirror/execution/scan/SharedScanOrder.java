@@ -82,8 +82,8 @@ final class SharedScanOrder {
     }
 
     private synchronized void recordAnnouncedRead(boolean wasCached) {
-        cachedAnnouncementCount =
-                Math.clamp(wasCached ? cachedAnnouncementCount + 1 : cachedAnnouncementCount / 2, 1, ANNOUNCEMENT_COUNT);
+        cachedAnnouncementCount = Math.clamp(
+                wasCached ? cachedAnnouncementCount + 1 : cachedAnnouncementCount / 2, 1, ANNOUNCEMENT_COUNT);
     }
 
     private synchronized Segments takeSegments(int maxCount) {

@@ -1,9 +1,5 @@
 package io.livemirror.execution.scan;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.IntBinaryOperator;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.encoding.EncodedColumn;
@@ -14,9 +10,13 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.SequencedSet;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedScanOrderTest {
     private static final int MORSEL_COUNT = 300;

@@ -20,6 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -208,6 +209,9 @@ final class LocalNode {
         int coreCount = cpuList == null ? Runtime.getRuntime().availableProcessors() : cpuList.split(",", -1).length;
         if (options.isScanWorker(id)) {
             return cpuList == null ? Math.ceilDiv(coreCount, options.scanWorkerCount()) : coreCount;
+        }
+        if (cpuList != null && Collections.frequency(options.cpuLists().values(), cpuList) == 1) {
+            return coreCount;
         }
         return Math.ceilDiv(coreCount, Math.ceilDiv(2 * options.nodeCount(), 3));
     }

@@ -222,7 +222,9 @@ public final class Distributor {
                 && rows.listOperators().stream()
                         .anyMatch(operator -> operator instanceof Scan scan
                                 && scan.statistics().rowCount() / STRIPED_ROW_FACTOR >= minExchangeRowCount)
-                && (keys.isEmpty() || estimator.estimateGroupCount(rows, keys) <= MAX_SMALL_ROW_COUNT);
+                && (keys.isEmpty()
+                        || estimator.estimateGroupCount(rows, keys)
+                                <= Math.max(MAX_SMALL_ROW_COUNT, minExchangeRowCount));
     }
 
     private static List<SourceKey> selectVisibleKeys(Stream<SourceKey> keys, LogicalNode plan) {

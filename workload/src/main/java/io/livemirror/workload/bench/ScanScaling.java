@@ -10,7 +10,10 @@ import io.livemirror.workload.query.QueryRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -67,6 +70,13 @@ record ScanScaling(LoadRun run, int clientCount, Report report) {
         replicaSeconds += sumCpuSeconds(cluster, false);
         workerSeconds += sumCpuSeconds(cluster, true);
         double seconds = (measured.endMicros() - measured.startMicros()) / 1e6;
+        Map<String, Double> meanMillisByTemplate = observations.join().stream()
+                .filter(scan -> scan.answer() != null && measured.containsTime(scan.receivedMicros()))
+                .collect(Collectors.groupingBy(
+                        scan -> scan.template().getName(),
+                        TreeMap::new,
+                        Collectors.averagingDouble(scan -> (scan.receivedMicros() - scan.scheduledMicros()) / 1e3)));
+        report.putQuotients(name + "_ms_by_template", meanMillisByTemplate, 1);
         Phase phase = new Phase(
                 ConcurrentScans.computeAnswerRate(observations.join(), measured),
                 replicaSeconds / seconds,

@@ -24,6 +24,9 @@ abstract class MeasurementCommand implements Subcommand, Callable<Integer> {
             description = "The ingest addresses of an empty cluster to use. Each node's SQL port is one lower.")
     private @Nullable List<String> servers;
 
+    @Option(names = "--separate-nodes", description = "Gives each local node its own cores, as on separate machines.")
+    private boolean separatesNodes;
+
     @Option(names = "--no-pinning", description = "Lets the clients and the local nodes share all cores.")
     private boolean sharesCpus;
 
@@ -61,6 +64,6 @@ abstract class MeasurementCommand implements Subcommand, Callable<Integer> {
     final ManagedCluster startCluster(LocalClusterOptions options, boolean dividesCpus)
             throws IOException, InterruptedException {
         return clusterOptions.startCluster(
-                options.withTls(usesTls), dividesCpus && !sharesCpus ? CpuAffinity.divideCpus() : null);
+                options.withTls(usesTls), dividesCpus && !sharesCpus ? CpuAffinity.divideCpus(separatesNodes) : null);
     }
 }

@@ -14,25 +14,28 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides this machine's processors between the nodes and this process, with Linux's {@code taskset}. */
-public record CpuAffinity(List<Integer> clientCpus, List<Integer> nodeCpus) {
+public record CpuAffinity(List<Integer> clientCpus, List<Integer> nodeCpus, boolean separatesNodes) {
 
     /** Gives the clients a quarter of the allowed processors. Returns null if there are fewer than 4, or no Linux. */
-    public static @Nullable CpuAffinity divideCpus() {
+    public static @Nullable CpuAffinity divideCpus(boolean separatesNodes) {
         List<Integer> cpus = IdleCores.listAllowedCpus();
         int clientCount = cpus.size() / 4;
         return clientCount == 0
                 ? null
-                : new CpuAffinity(cpus.subList(0, clientCount), cpus.subList(clientCount, cpus.size()));
+                : new CpuAffinity(cpus.subList(0, clientCount), cpus.subList(clientCount, cpus.size()), separatesNodes);
     }
 
-    /** Each scan worker gets an eighth of {@link #nodeCpus}, and all together at most half. The other nodes share the rest. */
+    /** Each scan worker gets an eighth of {@link #nodeCpus}, and all together at most half. The other nodes share or divide the rest. */
     public Map<Integer, String> assignCpuLists(LocalClusterOptions options) {
         int workerCount = options.scanWorkerCount();
         int cpusPerWorker = Math.max(1, nodeCpus.size() / Math.max(8, 2 * workerCount));
         int reservedCount = Math.min(workerCount * cpusPerWorker, nodeCpus.size() / 2);
+        int replicaCpuCount = nodeCpus.size() - reservedCount;
+        int cpusPerNode = separatesNodes ? Math.max(1, replicaCpuCount / options.nodeCount()) : replicaCpuCount;
         Map<Integer, String> cpuLists = new HashMap<>();
         for (int nodeId = 1; nodeId <= options.nodeCount(); nodeId++) {
-            cpuLists.put(nodeId, formatCpuList(nodeCpus.subList(0, nodeCpus.size() - reservedCount)));
+            int start = (nodeId - 1) * cpusPerNode % replicaCpuCount;
+            cpuLists.put(nodeId, formatCpuList(nodeCpus.subList(start, start + cpusPerNode)));
         }
         for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
             int end = nodeCpus.size() - workerIndex * cpusPerWorker % reservedCount;
