@@ -29,6 +29,9 @@ These are the mean reads of the table in a model of that test, with 10 or 12 see
 | The oldest of the newest 32, then the rest of 64 | 1.89 | 3.19 |
 | The same, with a window that grows at a hit and halves at a miss; chosen | 1.82 | 2.34 |
 
+The test itself still had 2.0 to 2.1 with five of eight seeds, because a leader did not know of its followers and announced whole morsels. Now that it does, the
+mean is 1.89, from 1.79 to 2.04. Announcing a follower's misses gained another 0.01, and was not kept.
+
 ## Limits
 
 - Admission runs two or three of one role's long scans at a time, which bounds their sharing.

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -48,7 +49,13 @@ final class SharedScanOrder {
     private record RowGroupKey(int sourceId, long firstRowId) {}
 
     private record Announcement(
-            Object scanId, int tableId, List<Integer> columnIds, RowGroupKey rowGroup, int fromRow, int toRow) {}
+            Object scanId,
+            int tableId,
+            List<Integer> columnIds,
+            RowGroupKey rowGroup,
+            int fromRow,
+            int toRow,
+            AtomicBoolean isFollowed) {}
 
     private record Segments(Morsel rows, int count, boolean wasAnnounced) {}
 
@@ -103,7 +110,14 @@ final class SharedScanOrder {
         if (announcedIndex < 0 && !coldColumnIds.isEmpty() && rows.fromRow() < rows.toRow()) {
             ANNOUNCEMENTS.set(
                     Math.floorMod(NEXT_SEQUENCE.getAndIncrement(), ANNOUNCEMENT_COUNT),
-                    new Announcement(scanId, tableId, coldColumnIds, getKey(rows), rows.fromRow(), rows.toRow()));
+                    new Announcement(
+                            scanId,
+                            tableId,
+                            coldColumnIds,
+                            getKey(rows),
+                            rows.fromRow(),
+                            rows.toRow(),
+                            new AtomicBoolean()));
         }
         if (hasConcurrentScan) {
             sharingListener.run();
@@ -118,13 +132,15 @@ final class SharedScanOrder {
         for (int rank = 0; rank < ANNOUNCEMENT_COUNT; rank++) {
             int age = rank < cachedAnnouncementCount ? cachedAnnouncementCount - rank : rank + 1;
             Announcement announcement = ANNOUNCEMENTS.get(Math.floorMod(endSequence - age, ANNOUNCEMENT_COUNT));
-            if (announcement != null
-                    && !announcement.scanId.equals(scanId)
+            if (announcement != null && announcement.scanId.equals(scanId)) {
+                hasConcurrentScan |= announcement.isFollowed.get();
+            } else if (announcement != null
                     && announcement.tableId == tableId
                     && !Collections.disjoint(announcement.columnIds, columnIds)) {
                 hasConcurrentScan = true;
                 int index = findSegment(announcement);
                 if (index >= 0) {
+                    announcement.isFollowed.set(true);
                     return index;
                 }
             }

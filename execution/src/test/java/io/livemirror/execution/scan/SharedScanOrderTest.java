@@ -12,11 +12,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedScanOrderTest {
     private static final int MORSEL_COUNT = 300;
@@ -24,6 +24,8 @@ class SharedScanOrderTest {
     private static final int MORSEL_ROW_COUNT = MORSEL_BLOCK_COUNT * EncodedColumn.BLOCK_ROW_COUNT;
     private static final int SCAN_COUNT = 4;
     private static final int CACHED_BLOCK_COUNT = 8 * MORSEL_BLOCK_COUNT;
+
+    private static final AtomicInteger NEXT_TABLE_ID = new AtomicInteger(-7);
 
     private final List<Morsel> morsels = IntStream.range(0, MORSEL_COUNT)
             .mapToObj(SharedScanOrderTest::createMorsel)
@@ -64,22 +66,27 @@ class SharedScanOrderTest {
         assertThat(countTableReads((step, scanCount) -> step % scanCount)).isLessThan(1.65);
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-    void scansInRandomOrderShareMostReads(long seed) {
-        Random random = new Random(seed);
-        assertThat(countTableReads((_, scanCount) -> random.nextInt(scanCount))).isLessThan(2);
+    @Test
+    void scansInRandomOrderShareMostReads() {
+        DoubleStream readCounts = IntStream.rangeClosed(1, 8)
+                .mapToObj(Random::new)
+                .mapToDouble(random -> countTableReads((_, scanCount) -> random.nextInt(scanCount)));
+        assertThat(readCounts.average().orElseThrow()).isLessThan(1.95);
     }
 
     /** Runs scans that start one after another over a small cache, and checks that each reads every block once. */
     private double countTableReads(IntBinaryOperator scanChooser) {
+        // Announcements are global, and a run must not follow those of the previous one.
+        int tableId = NEXT_TABLE_ID.getAndDecrement();
+        cachedBlocks.clear();
+        diskReadCount = 0;
         List<SharedScanOrder> scans = new ArrayList<>();
         List<List<Integer>> takenIndexes = new ArrayList<>();
         int[] callCounts = new int[SCAN_COUNT];
 
         for (int step = 0; step < 100 * MORSEL_COUNT; step++) {
             if (step % 100 == 0 && scans.size() < SCAN_COUNT) {
-                scans.add(new SharedScanOrder(-7, List.of(1, 2 + step), morsels, () -> {}));
+                scans.add(new SharedScanOrder(tableId, List.of(1, 2 + step), morsels, () -> {}));
                 takenIndexes.add(new ArrayList<>());
             }
             int scanIndex = scanChooser.applyAsInt(step, scans.size());

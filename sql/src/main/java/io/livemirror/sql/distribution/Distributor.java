@@ -224,7 +224,7 @@ public final class Distributor {
                                 && scan.statistics().rowCount() / STRIPED_ROW_FACTOR >= minExchangeRowCount)
                 && (keys.isEmpty()
                         || estimator.estimateGroupCount(rows, keys)
-                                <= Math.max(MAX_SMALL_ROW_COUNT, minExchangeRowCount));
+                                <= Math.max(MAX_SMALL_ROW_COUNT, (double) minExchangeRowCount));
     }
 
     private static List<SourceKey> selectVisibleKeys(Stream<SourceKey> keys, LogicalNode plan) {
