@@ -24,6 +24,9 @@ not catch up, and once a query got `53200`. Neither failure repeated, so [H171](
 | 28927d17, on the stress test's four cores | 12 of 14 pass. `wide_tables_exhaust_heap.py` saved 7 to 10 of 10 transactions in its time, and `tables_above_metadata_budget.py` had a statement timeout. |
 | The changes of ea8d03a9 | 13 of 15 pass. In the scripts of E7 and E9, a node's HTTP port refused connections for 90 s after a start; in E7 that was the first start, without data. The logs were not kept, and the cause is unknown. Both passed when repeated to capture the logs, as did 23 further starts of three nodes. |
 
+The same symptom recurred during the work on 0.5.0, at a load average of 340 on 32 cores, and that time the logs were kept. Each node was still starting, with 10 to 30 s for each
+phase, and one accepted SQL after 64 s. Nothing hung, so a lack of CPU time explains that case, and probably the two above.
+
 ## Clusters that 0.3.0 ran out of memory
 
 Each script first checks that 0.3.0 fails, and then starts this release on its data and reads the rows. All pass.

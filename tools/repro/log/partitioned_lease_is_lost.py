@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A transaction that begins on the small side of a partition must keep its snapshot when its replica there fails (P72).
 
---leader isolates the source's leader instead of its other serving replica. --control omits the partition.
+--leader isolates the source's leader instead of its other serving replica. --long keeps the partition for over two minutes.
+--control omits the partition.
 """
 
 import sys
@@ -36,14 +37,14 @@ def main() -> tuple[bool, str]:
         with cluster.open_connection(gateway_id) as connection:
             connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
             expected_rows = connection.execute(DIGEST_QUERY).rows
-            time.sleep(15)
+            time.sleep(130 if "--long" in sys.argv else 15)
             cluster.kill_nodes(replica_id)
             cluster.blocked_links.clear()
             time.sleep(10)
             try:
                 rows = connection.execute(DIGEST_QUERY).rows
-            except SqlError as error:
-                return False, f"expected {expected_rows}, got {error}"
+            except (SqlError, OSError) as error:
+                return False, f"the transaction has ended: expected {expected_rows}, got {error}"
         return rows == expected_rows, f"expected {expected_rows}, got {rows}"
 
 
