@@ -11,7 +11,11 @@ public final class MemoryReservation implements AutoCloseable {
 
     private static final long MAX_SMALL_BYTES = 1 << 20;
 
+    /** A role's quota is large from this fraction of its limit, so that the end of the total stays for roles that hold little. */
+    private static final int SMALL_QUOTA_DIVISOR = 50;
+
     private final MemoryPool pool;
+    private final boolean isQuota;
     /** The same bytes in a pool outside the tree, which limits one use of memory for all roles together. */
     private final @Nullable MemoryReservation quota;
 
@@ -19,7 +23,12 @@ public final class MemoryReservation implements AutoCloseable {
     private long reservedBytes;
 
     MemoryReservation(MemoryPool pool, @Nullable MemoryPool quotaPool) {
-        quota = quotaPool == null ? null : quotaPool.createReservation();
+        this(pool, quotaPool == null ? null : new MemoryReservation(quotaPool, null, true), false);
+    }
+
+    private MemoryReservation(MemoryPool pool, @Nullable MemoryReservation quota, boolean isQuota) {
+        this.quota = quota;
+        this.isQuota = isQuota;
         this.pool = pool;
     }
 
@@ -90,7 +99,12 @@ public final class MemoryReservation implements AutoCloseable {
     }
 
     private MemoryPool.Request createRequest(long byteCount, boolean canSpill) {
-        return new MemoryPool.Request(byteCount - reservedBytes, canSpill, byteCount > MAX_SMALL_BYTES, false);
+        long addedBytes = byteCount - reservedBytes;
+        boolean isLarge = isQuota
+                ? pool.getReservedBytes() + addedBytes
+                        > Math.max(MAX_SMALL_BYTES, pool.getLimitBytes() / SMALL_QUOTA_DIVISOR)
+                : byteCount > MAX_SMALL_BYTES;
+        return new MemoryPool.Request(addedBytes, canSpill, isLarge, false);
     }
 
     private void releaseUnusedQuota() {

@@ -1,6 +1,7 @@
 package io.livemirror.execution.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.error.LivemirrorException;
@@ -11,6 +12,7 @@ import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.QueryOwner;
+import io.livemirror.execution.memory.RoleMemories;
 import io.livemirror.execution.memory.SpillFile;
 import io.livemirror.execution.memory.SpillSpace;
 import java.nio.file.Path;
@@ -22,10 +24,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How roles share a node's CPU time and query memory. */
 @Timeout(120)
@@ -167,6 +173,24 @@ final class RoleSharingTest {
                 task.waitUntil(() -> false);
             }
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void greedyRolesLeaveRoomForAnotherRolesCursorsAndSessions(boolean isCursor) {
+        List<MemoryReservation> reservations = new ArrayList<>();
+        IntConsumer reserveMore = roleId -> {
+            RoleMemories.RoleMemory role = scheduler.getRoleMemory(createOwner(roleId));
+            reservations.add(
+                    isCursor ? role.createSuspendedReservation(role.getPool()) : role.createSessionReservation());
+            reservations.getLast().resize(320 << 10, "a test");
+        };
+        for (int roleId : List.of(1, 2, 3)) {
+            assertThatThrownBy(() -> IntStream.generate(() -> roleId).forEach(reserveMore))
+                    .hasMessageContaining("out of memory");
+        }
+        assertThatNoException().isThrownBy(() -> reserveMore.accept(4));
+        reservations.forEach(MemoryReservation::close);
     }
 
     @Test
