@@ -3,6 +3,8 @@ package io.livemirror.core.io;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReadBatch {
     public static final int MAX_READ_BYTES = IoScheduler.DISK_REQUEST_BYTES;
 
+    private static final Map<IoClass, Long> READ_BYTES_BY_CLASS = new ConcurrentHashMap<>();
+
     private final List<LocalRange> ranges = new ArrayList<>();
     private final List<Consumer<MemorySegment>> consumers = new ArrayList<>();
     private @Nullable DirectReader reader;
@@ -23,6 +27,11 @@ public final class ReadBatch {
     public void addRead(LocalRange range, Consumer<MemorySegment> consumer) {
         ranges.add(range);
         consumers.add(consumer);
+    }
+
+    /** Returns the bytes that all batches of this process have requested from the device. */
+    public static Map<IoClass, Long> getReadBytesByClass() {
+        return Map.copyOf(READ_BYTES_BY_CLASS);
     }
 
     public int getReadCount() {
@@ -58,9 +67,12 @@ public final class ReadBatch {
 
     private void runRound(List<LocalRange> round, List<Consumer<MemorySegment>> roundConsumers) {
         long byteCount = 0;
+        long alignedByteCount = 0;
         for (LocalRange range : round) {
             byteCount += range.end() - range.start();
+            alignedByteCount += range.getAlignedByteCount();
         }
+        READ_BYTES_BY_CLASS.merge(IoClass.getCurrent(), alignedByteCount, Long::sum);
         boolean isLookup = byteCount <= (long) round.size() * IoScheduler.MAX_LOOKUP_BYTES;
         try {
             // A thread that waits for its turn holds no buffer.

@@ -10,6 +10,7 @@ import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.cluster.source.watermark.SnapshotAges;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.io.IoScheduler;
+import io.livemirror.core.io.ReadBatch;
 import io.livemirror.core.io.WriteCounters;
 import io.livemirror.objectstore.S3RequestCounter;
 import io.livemirror.query.QueryService;
@@ -234,6 +235,12 @@ final class NodeMetrics {
                 "Bytes read into the buffer pool, from the page cache or the disk",
                 Tags.empty(),
                 pool.getLoadedBytes());
+        ReadBatch.getReadBytesByClass()
+                .forEach((ioClass, byteCount) -> addCounter(
+                        "direct.read.bytes",
+                        "Bytes read from the disk without the page cache, by I/O class",
+                        Tags.of("class", ioClass.name().toLowerCase(Locale.ROOT)),
+                        byteCount));
         S3RequestCounter.getCountsByMethod()
                 .forEach((method, count) ->
                         addCounter("s3.requests", "Requests sent to S3", Tags.of("method", method), count));

@@ -183,6 +183,10 @@ record PassCriteria(TimeWindow window, Report report) {
         double readBytesPerChange = monitor.computeRate(window, ResourceSample::diskReadBytes) / changeRate;
         report.putFigure("disk_read_bytes_per_change", readBytesPerChange);
         report.putFigure("page_reads_per_change", readBytesPerChange / PAGE_BYTES);
+        report.putQuotients(
+                "direct_page_reads_per_change_by_class",
+                monitor.computeRatesByLabel(window, ResourceSample.DIRECT_READ_BYTES),
+                changeRate * PAGE_BYTES);
         report.putFigure(
                 "pool_load_bytes_per_change", monitor.computeRate(window, ResourceSample::poolLoadBytes) / changeRate);
     }

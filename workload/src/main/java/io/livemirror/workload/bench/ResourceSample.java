@@ -35,8 +35,10 @@ record ResourceSample(
     static final String SPILL_KIND = "spill";
 
     static final String STORAGE_BYTES = "livemirror_storage_written_bytes_total";
+    static final String DIRECT_READ_BYTES = "livemirror_direct_read_bytes_total";
     static final List<String> LABELED_COUNTER_NAMES = List.of(
             STORAGE_BYTES,
+            DIRECT_READ_BYTES,
             "livemirror_snapshot_age_seconds_total",
             "livemirror_snapshot_samples_total",
             "livemirror_late_snapshot_age_seconds_total",
