@@ -16,7 +16,7 @@
 
 **Fix.** `RestartAuditor` reads an interrupted transaction's records again, and requires each later run's first change to continue the earlier runs: the same number for
 the same change, a predecessor that ends its log record, or for change 1 the LSN of the BEGIN. It runs if a transaction has two BEGINs, no END, or a change of a run that started after its BEGIN.
-END has no run's id, so after a pause of 50 ms before it, the next change must show that the run has continued. The remedy is a new snapshot.
+END and logical messages have no run's id. After a pause of 50 ms before one, a later row must show that the run has continued, or the heartbeats that Debezium did not reconnect. The remedy is a new snapshot.
 
 **Not chosen.**
 

@@ -6,10 +6,12 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -26,6 +28,7 @@ final class RestartAuditor {
     /** How much later than the other partitions one partition may receive a record. */
     static final long MARGIN_MILLIS = 1_000;
 
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration FETCH_TIMEOUT = Duration.ofMillis(20);
 
     /** The run that started at {@code runStartMillis} numbered its changes too low by {@code shift}. */
@@ -35,7 +38,9 @@ final class RestartAuditor {
         }
 
         long getOrder(TopicRecord change) {
-            return change.getOrder() + (shift != 0 && change.getRunStartMillis() == runStartMillis ? shift : 0);
+            boolean isShifted = shift != 0
+                    && (change.isMessage() ? change.raw().timestamp() : change.getRunStartMillis()) >= runStartMillis;
+            return change.getOrder() + (isShifted ? shift : 0);
         }
     }
 
@@ -44,8 +49,9 @@ final class RestartAuditor {
      * @param identity the topic, operation, key and position, without what differs between MySQL's replicas
      * @param isPartial whether Debezium can have further changes for the same log record, which it skips if it resumes here
      */
-    private record Change(long runStartMillis, long order, long position, String identity, boolean isPartial) {
-        static Change parse(TopicRecord change) {
+    private record Change(
+            long runStartMillis, long order, long position, String identity, boolean isPartial, boolean isHeartbeat) {
+        static Change parse(TopicRecord change, long runStartMillis) {
             JsonNode source = change.payload().path("source");
             JsonNode image = change.payload().path(change.getOperation().equals("d") ? "before" : "after");
             long rowIndex = source.path("row").asLong();
@@ -53,12 +59,13 @@ final class RestartAuditor {
             List<JsonNode> key =
                     change.getShape().keyNames().stream().map(image::path).toList();
             return new Change(
-                    change.getRunStartMillis(),
+                    runStartMillis,
                     change.getOrder(),
                     source.has("lsn") ? lsn : (source.path("pos").asLong() << 24) + rowIndex,
                     List.of(change.raw().topic(), change.getOperation(), key, lsn, rowIndex)
                             .toString(),
-                    change.startsKeyUpdate() || change.getOperation().equals("t"));
+                    change.startsKeyUpdate() || change.getOperation().equals("t"),
+                    CatalogReport.isHeartbeat(change));
         }
     }
 
@@ -118,14 +125,17 @@ final class RestartAuditor {
     /** Fails if the transaction of {@code begin}, whose END is missing, has a change up to {@code horizonMillis}. */
     void requireEmpty(TopicRecord begin, long horizonMillis) {
         try (KafkaConsumer<byte[], byte[]> consumer = cluster.openConsumer()) {
-            readChanges(consumer, begin, horizonMillis, _ -> {
-                throw createError(begin);
+            readChanges(consumer, begin, horizonMillis, new TreeSet<>(), change -> {
+                if (!change.isHeartbeat) {
+                    throw createError(begin);
+                }
             });
         }
     }
 
     /** Returns how the runs up to {@code horizonMillis} numbered the transaction, or fails if they do not provably have each change once. */
-    Numbering auditTransaction(List<TopicRecord> begins, TopicRecord end, long horizonMillis) {
+    Numbering auditTransaction(
+            List<TopicRecord> begins, TopicRecord end, long horizonMillis, RunTracker.@Nullable Pause pause) {
         TopicRecord begin = begins.getFirst();
         Numbering numbering = Numbering.readFromEnd(end);
         NavigableMap<Long, Change> firstChanges = new TreeMap<>();
@@ -133,16 +143,19 @@ final class RestartAuditor {
         NavigableSet<Long> runStarts;
         long endRunMillis;
         try (KafkaConsumer<byte[], byte[]> consumer = cluster.openConsumer()) {
-            runStarts = readChanges(
+            runStarts = findRunStarts(consumer, begins, horizonMillis, pause);
+            readChanges(
                     consumer,
                     begin,
                     horizonMillis,
+                    runStarts,
                     change -> firstChanges.merge(
                             change.runStartMillis, change, (old, next) -> old.order < next.order ? old : next));
             // END has no run's id. It stands for the first change of a run that wrote none.
             endRunMillis = Objects.requireNonNullElse(runStarts.floor(end.raw().timestamp()), 0L);
             firstChanges.putIfAbsent(
-                    endRunMillis, new Change(endRunMillis, numbering.changeCount + 1, Long.MAX_VALUE, "END", false));
+                    endRunMillis,
+                    new Change(endRunMillis, numbering.changeCount + 1, Long.MAX_VALUE, "END", false, false));
             firstChanges
                     .tailMap(begin.raw().timestamp(), false)
                     .values()
@@ -152,6 +165,7 @@ final class RestartAuditor {
                         consumer,
                         begin,
                         horizonMillis,
+                        runStarts,
                         change -> resumptions.forEach(resumption -> resumption.addChange(change)));
             }
         }
@@ -206,39 +220,117 @@ final class RestartAuditor {
                 : beginId.isPostgres() || first.position > predecessor.position;
     }
 
-    /** Passes the changes of the transaction of {@code begin} to {@code listener}. Returns the starts of the runs that wrote any record meanwhile. */
-    private NavigableSet<Long> readChanges(
-            KafkaConsumer<byte[], byte[]> consumer, TopicRecord begin, long horizonMillis, Consumer<Change> listener) {
-        String id = begin.parseCommitId().id();
-        long limitMillis = horizonMillis + MARGIN_MILLIS;
+    /** A run without rows has no known id. The time of its first record then stands for its start. */
+    private NavigableSet<Long> findRunStarts(
+            KafkaConsumer<byte[], byte[]> consumer,
+            List<TopicRecord> begins,
+            long horizonMillis,
+            RunTracker.@Nullable Pause pause) {
         NavigableSet<Long> runStarts = new TreeSet<>();
-        PartitionQueues queues = new PartitionQueues(cluster, consumer);
-        queues.seekToTime(begin.raw().timestamp() - MARGIN_MILLIS);
-        BooleanSupplier isComplete = queues.createEndTest(head -> head.raw().timestamp() >= limitMillis);
-        do {
-            scope.requireActive();
-            queues.fetchRecords(FETCH_TIMEOUT);
-            PartitionQueues.PartitionQueue boundaries = queues.getTransactionQueue();
-            for (TopicRecord head = boundaries.peekRecord();
-                    head != null && head.raw().timestamp() < limitMillis;
-                    head = boundaries.peekRecord()) {
-                boundaries.removeRecord();
+        readRecords(consumer, begins.getFirst(), horizonMillis, change -> {
+            if (!change.isMessage()) {
+                runStarts.add(change.getRunStartMillis());
             }
+        });
+        for (int index = 1; index < begins.size(); index++) {
+            long millis = begins.get(index).raw().timestamp();
+            if (runStarts
+                    .subSet(begins.get(index - 1).raw().timestamp(), false, millis, true)
+                    .isEmpty()) {
+                runStarts.add(millis);
+            }
+        }
+        if (pause != null
+                && begins.getFirst().parseCommitId().isPostgres()
+                && runStarts
+                        .subSet(pause.startMillis(), false, pause.endMillis(), true)
+                        .isEmpty()
+                && hasReconnected(consumer, pause)) {
+            runStarts.add(pause.endMillis());
+        }
+        return runStarts;
+    }
+
+    /** The first heartbeat of each connection has a report. It follows the backlog, so this reads until the commits are past {@code pause}. */
+    private boolean hasReconnected(KafkaConsumer<byte[], byte[]> consumer, RunTracker.Pause pause) {
+        PartitionQueues queues = new PartitionQueues(cluster, consumer);
+        queues.seekToTime(pause.endMillis());
+        for (long recordNanos = System.nanoTime(); System.nanoTime() - recordNanos < IDLE_TIMEOUT.toNanos(); ) {
+            fetchChanges(queues);
             for (PartitionQueues.PartitionQueue queue : queues.getTableQueues()) {
                 for (TopicRecord head = queue.peekRecord(); head != null; head = queue.peekRecord()) {
-                    runStarts.add(head.getRunStartMillis());
-                    if (head.raw().timestamp() >= limitMillis) {
-                        break;
-                    }
-                    if (head.getRunStartMillis() <= horizonMillis
-                            && head.payload().hasNonNull("transaction")
-                            && queue.getHeadCommit().id().equals(id)) {
-                        listener.accept(Change.parse(head));
+                    recordNanos = System.nanoTime();
+                    long commitMillis = head.getSourceMicros() / 1000;
+                    if (CatalogReport.isHeartbeat(head)) {
+                        if (commitMillis > pause.endMillis() + MARGIN_MILLIS) {
+                            return false;
+                        }
+                        if (commitMillis > pause.startMillis() - MARGIN_MILLIS
+                                && CatalogReport.parseMessage(head) != null) {
+                            return true;
+                        }
                     }
                     queue.removeRecord();
                 }
             }
+        }
+        throw new LivemirrorException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, TransactionMerger.IDLE_MESSAGE);
+    }
+
+    /** Passes the changes that the runs up to {@code horizonMillis} wrote for the transaction of {@code begin} to {@code listener}. */
+    private void readChanges(
+            KafkaConsumer<byte[], byte[]> consumer,
+            TopicRecord begin,
+            long horizonMillis,
+            NavigableSet<Long> runStarts,
+            Consumer<Change> listener) {
+        String id = begin.parseCommitId().id();
+        readRecords(consumer, begin, horizonMillis, change -> {
+            long runStartMillis = change.isMessage()
+                    ? Objects.requireNonNullElse(runStarts.floor(change.raw().timestamp()), 0L)
+                    : change.getRunStartMillis();
+            if (runStartMillis <= horizonMillis
+                    && change.payload().hasNonNull("transaction")
+                    && change.parseCommitId().id().equals(id)) {
+                listener.accept(Change.parse(change, runStartMillis));
+            }
+        });
+    }
+
+    /** Passes each table partition's records from {@code begin} to {@code horizonMillis}, with margins, and its next record, to {@code listener}. */
+    private void readRecords(
+            KafkaConsumer<byte[], byte[]> consumer,
+            TopicRecord begin,
+            long horizonMillis,
+            Consumer<TopicRecord> listener) {
+        long limitMillis = horizonMillis + MARGIN_MILLIS;
+        PartitionQueues queues = new PartitionQueues(cluster, consumer);
+        queues.seekToTime(begin.raw().timestamp() - MARGIN_MILLIS);
+        BooleanSupplier isComplete = queues.createEndTest(head -> head.raw().timestamp() >= limitMillis);
+        Set<PartitionQueues.PartitionQueue> finishedQueues = new HashSet<>();
+        do {
+            fetchChanges(queues);
+            for (PartitionQueues.PartitionQueue queue : queues.getTableQueues()) {
+                for (TopicRecord head = queue.peekRecord();
+                        head != null && !finishedQueues.contains(queue);
+                        head = queue.peekRecord()) {
+                    listener.accept(head);
+                    if (head.raw().timestamp() < limitMillis) {
+                        queue.removeRecord();
+                    } else {
+                        finishedQueues.add(queue);
+                    }
+                }
+            }
         } while (!isComplete.getAsBoolean());
-        return runStarts;
+    }
+
+    /** Fetches records, and discards those of the transaction topic. */
+    private void fetchChanges(PartitionQueues queues) {
+        scope.requireActive();
+        queues.fetchRecords(FETCH_TIMEOUT);
+        while (!queues.getTransactionQueue().isEmpty()) {
+            queues.getTransactionQueue().removeRecord();
+        }
     }
 }

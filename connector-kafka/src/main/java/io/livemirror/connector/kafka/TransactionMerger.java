@@ -37,10 +37,9 @@ final class TransactionMerger {
     /** MySQL's snapshot has a time in whole seconds. The rest lets its last rows reach a slow partition. */
     private static final long SNAPSHOT_MARGIN_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-    /** Two runs of Debezium's task write no records this close together. */
-    private static final long MIN_RESTART_MILLIS = 50;
+    private static final long NEXT_ROW_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final String IDLE_MESSAGE =
+    static final String IDLE_MESSAGE =
             "no transaction arrives; check that Debezium runs, with the heartbeat of docs/kafka.md";
 
     /** The tables must be loaded from the snapshot of the run that started at {@code runStartMillis}. */
@@ -193,18 +192,15 @@ final class TransactionMerger {
         long micros = commit.millis() * 1000;
         CatalogReport previousReport = topicTables.getReport();
         checkUnendedTransactions(end);
-        long auditedMillis = begins.size() > 1 ? end.raw().timestamp() : 0;
         numbering = begins.size() > 1
-                ? auditTransaction(begins, end, auditedMillis)
+                ? auditTransaction(begins, end, end.raw().timestamp(), null)
                 : RestartAuditor.Numbering.readFromEnd(end);
-        TopicRecord previous = null;
-        long latestRunMillis = 0;
+        RunTracker runs = new RunTracker(begins.isEmpty() ? end : begins.getLast());
+        boolean isOnlyHeartbeat = false;
         for (long order = 1; order <= numbering.changeCount(); order++) {
             TopicRecord change = readChange(commit, order);
-            if (previous == null || !change.hasSameRun(previous)) {
-                latestRunMillis = Math.max(latestRunMillis, change.getRunStartMillis());
-            }
-            previous = change;
+            runs.addRecord(change);
+            isOnlyHeartbeat = order == 1 && CatalogReport.isHeartbeat(change);
             if (order == 1) {
                 micros = change.getSourceMicros();
                 tables.advanceTo(offset, micros);
@@ -213,16 +209,9 @@ final class TransactionMerger {
             topicTables.applyChange(change);
         }
         // Only a snapshot's run starts inside a transaction without its BEGIN, and the snapshot has that transaction.
-        if (!begins.isEmpty()) {
-            TopicRecord begin = begins.getFirst();
-            boolean needsAudit = auditedMillis != 0
-                    ? latestRunMillis > auditedMillis
-                    : latestRunMillis > begin.raw().timestamp() || !isEndInSameRun(begin, previous, end);
-            if (needsAudit
-                    && !auditTransaction(begins, end, Math.max(end.raw().timestamp(), latestRunMillis))
-                            .equals(numbering)) {
-                throw RestartAuditor.createError(begin);
-            }
+        if (!begins.isEmpty() && !isOnlyHeartbeat) {
+            runs.addRecord(end);
+            checkRuns(begins, end, runs);
         }
         applied.addTransaction(commit, end.raw().offset());
         offset = end.raw().offset() + 2;
@@ -257,31 +246,40 @@ final class TransactionMerger {
         openBegins.clear();
     }
 
-    /** END has no run's id. After a pause before it, the next change shows whether the run of {@code begin} has continued. */
-    private boolean isEndInSameRun(TopicRecord begin, @Nullable TopicRecord lastChange, TopicRecord end)
-            throws IOException {
-        long endMillis = end.raw().timestamp();
-        if (endMillis - Objects.requireNonNullElse(lastChange, begin).raw().timestamp() < MIN_RESTART_MILLIS) {
-            return true;
-        }
-        while (true) {
-            findChange(null, 0);
-            List<TopicRecord> heads = queues.getTableQueues().stream()
-                    .flatMap(queue -> Stream.ofNullable(queue.peekRecord()))
-                    .toList();
-            if (!heads.isEmpty()) {
-                return heads.stream()
-                        .anyMatch(head -> head.raw().timestamp() >= endMillis
-                                && head.getRunStartMillis() <= begin.raw().timestamp());
-            }
-            fetchRecords(() -> IDLE_MESSAGE);
+    /** Fails if a restart can have made the applied changes differ from the transaction's. */
+    private void checkRuns(List<TopicRecord> begins, TopicRecord end, RunTracker runs) throws IOException {
+        long beginMillis = begins.getLast().raw().timestamp();
+        RunTracker.Pause pause = runs.findLongestPause();
+        boolean needsAudit = runs.getLatestRunMillis() > beginMillis
+                || (pause != null && !hasLaterRowOfRun(beginMillis, runs.getLatestMillis()));
+        if (needsAudit
+                && !auditTransaction(begins, end, runs.getLatestMillis(), pause).equals(numbering)) {
+            throw RestartAuditor.createError(end);
         }
     }
 
-    private RestartAuditor.Numbering auditTransaction(List<TopicRecord> begins, TopicRecord end, long horizonMillis)
+    /** Returns whether one of the next rows shows that a run has lasted from {@code startMillis} to {@code endMillis}. */
+    private boolean hasLaterRowOfRun(long startMillis, long endMillis) throws IOException {
+        for (long startNanos = System.nanoTime();
+                System.nanoTime() - startNanos < NEXT_ROW_TIMEOUT_NANOS;
+                fetchRecords(() -> IDLE_MESSAGE)) {
+            findChange(null, 0);
+            if (queues.getTableQueues().stream()
+                    .flatMap(queue -> Stream.ofNullable(queue.peekRecord()))
+                    .anyMatch(head -> !head.isMessage()
+                            && head.raw().timestamp() >= endMillis
+                            && head.getRunStartMillis() <= startMillis)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private RestartAuditor.Numbering auditTransaction(
+            List<TopicRecord> begins, TopicRecord end, long horizonMillis, RunTracker.@Nullable Pause pause)
             throws IOException {
         waitForMargin(horizonMillis);
-        RestartAuditor.Numbering audited = auditor.auditTransaction(begins, end, horizonMillis);
+        RestartAuditor.Numbering audited = auditor.auditTransaction(begins, end, horizonMillis, pause);
         progressNanos = System.nanoTime();
         return audited;
     }
