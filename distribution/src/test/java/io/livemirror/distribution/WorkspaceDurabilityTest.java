@@ -1,5 +1,6 @@
 package io.livemirror.distribution;
 
+import io.livemirror.execution.scheduler.QueryScheduler;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,14 +110,15 @@ class WorkspaceDurabilityTest {
         BufferPool pool = new BufferPool(memoryBytes, () -> memoryBytes);
         MemoryPool memory = new MemoryPool(memoryBytes, memoryBytes);
         try (TestS3 s3 = new TestS3();
+                QueryScheduler scheduler = new QueryScheduler(2, memory);
                 ObjectStore first = new S3ObjectStore(s3.getSettings(), directory.resolve("first"));
-                ObjectStore second = new S3ObjectStore(s3.getSettings(), directory.resolve("second"));
+                ObjectStore second = new S3ObjectStore(s3.getSettings(), directory.resolve("second"))) {
                 TableFileStore firstFiles = new TableFileStore(1, first, pool);
                 TableFileStore secondFiles = new TableFileStore(2, second, pool);
-                TableFileWriter writer =
-                        new TableFileWriter(firstFiles, firstFiles.openLease(), table, "t", memory, _ -> {});
+                try (TableFileWriter writer =
+                        new TableFileWriter(firstFiles, firstFiles.openLease(), table, "t", memory, () -> scheduler.createTask(false), _ -> {});
                 TableFileWriter rewriter =
-                        new TableFileWriter(secondFiles, secondFiles.openLease(), table, "t", memory, _ -> {})) {
+                        new TableFileWriter(secondFiles, secondFiles.openLease(), table, "t", memory, () -> scheduler.createTask(false), _ -> {})) {
             writer.submitRows(
                     table.columns(),
                     0,
@@ -128,6 +130,7 @@ class WorkspaceDurabilityTest {
             rewriter.submitRewrite(writer.waitForFiles(), BitSet.valueOf(new long[] {1}));
             assertThat(secondFiles.computeStatistics(rewriter.waitForFiles(), column))
                     .isEqualTo(new ColumnStatistics(1, 499_999, false));
+}
         }
     }
 

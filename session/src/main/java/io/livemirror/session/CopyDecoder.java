@@ -1,5 +1,6 @@
 package io.livemirror.session;
 
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.cluster.workspace.TableFileWriter;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.error.LivemirrorException;
@@ -34,6 +35,7 @@ record CopyDecoder(CopyOptions options, TableSchema table, List<ColumnSchema> co
             int rowCount = Math.min(Batch.TARGET_ROW_COUNT, chunk.recordCount() - firstIndex);
             RecordParser parser = new RecordParser(this, chunk.data());
             for (int index = firstIndex; index < firstIndex + rowCount; index++) {
+                ThreadBudget.checkCancellation();
                 try {
                     parser.parseRecord(chunk.bounds()[2 * index], chunk.bounds()[2 * index + 1]);
                 } catch (LivemirrorException e) {

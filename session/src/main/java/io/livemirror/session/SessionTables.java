@@ -113,6 +113,7 @@ final class SessionTables implements AutoCloseable {
                 table.getSchema(),
                 table.formatFileTag(),
                 memory.getResources().getMemory().getPool(),
+                () -> environment.gateway().createTask(memory.getResources().createOwner(false)),
                 quotaCheck);
     }
 

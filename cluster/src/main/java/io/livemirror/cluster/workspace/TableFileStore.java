@@ -1,5 +1,6 @@
 package io.livemirror.cluster.workspace;
 
+import io.livemirror.core.io.IoClass;
 import io.livemirror.catalog.TableFile;
 import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.buffer.BufferPool;
@@ -8,7 +9,6 @@ import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.core.libc.ThreadPriority;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.RowGroupReader;
@@ -20,19 +20,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** One node's access to the files of writable tables. Thread-safe. */
-public final class TableFileStore implements AutoCloseable {
+public final class TableFileStore {
     final ObjectStore objectStore;
     final OpenFiles openFiles;
-
-    /** Its threads have the low priority of scans, so that they never delay replay. */
-    final ThreadPoolExecutor executor;
 
     private final int nodeId;
     private final Set<FileLease> leases = ConcurrentHashMap.newKeySet();
@@ -43,20 +36,6 @@ public final class TableFileStore implements AutoCloseable {
         this.nodeId = nodeId;
         this.objectStore = objectStore;
         openFiles = new OpenFiles(objectStore, pool);
-        int threadCount = Math.max(4, Runtime.getRuntime().availableProcessors());
-        ThreadFactory factory =
-                Thread.ofPlatform().name("table-writer-", 0).daemon().factory();
-        executor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(),
-                worker -> factory.newThread(() -> {
-                    ThreadPriority.lowerCurrentThread();
-                    worker.run();
-                }));
-        executor.allowCoreThreadTimeOut(true);
     }
 
     public FileLease openLease() {
@@ -105,11 +84,6 @@ public final class TableFileStore implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        executor.shutdown();
-    }
-
     static String formatKeyPrefix(int writerNodeId) {
         return TableFile.KEY_PREFIX + writerNodeId + "/";
     }
@@ -141,7 +115,7 @@ public final class TableFileStore implements AutoCloseable {
     void uploadFile(String key, MemorySegment content, FileLease lease) {
         lease.addKeys(List.of(key));
         try {
-            objectStore.put(key, content);
+            IoClass.runBlockingTransfer(() -> objectStore.put(key, content));
             settledKeys.add(key);
         } catch (IOException e) {
             throw new LivemirrorException(SqlState.IO_ERROR, "cannot write object %s: %s".formatted(key, e), e);

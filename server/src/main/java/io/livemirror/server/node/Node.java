@@ -218,7 +218,7 @@ final class Node {
                 new ConnectorServices(catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
         TableFileStore tableFiles =
-                addService(new TableFileStore(config.node().id(), objectStore, storage.getBufferPool()));
+                new TableFileStore(config.node().id(), objectStore, storage.getBufferPool());
         PeerCalls peerCalls = new PeerCalls(transport);
         TableFileCollector fileCollector =
                 addService(new TableFileCollector(tableFiles, catalogs, peerCalls).startCollecting());
