@@ -149,10 +149,11 @@ public final class CatalogExchange implements MessageReceiver {
         return nodeIds;
     }
 
-    /** Sends this node's catalog to all others, and waits until the reachable ones have {@code version}. */
-    void announceVersion(long version, Duration timeout) {
+    /** Sends this node's catalog to all others, runs {@code concurrentAction}, and waits until the reachable ones have {@code version}. */
+    void announceVersion(long version, Runnable concurrentAction, Duration timeout) {
         List<Integer> peerIds = listPeerIds();
         peerIds.forEach(this::sendCatalog);
+        concurrentAction.run();
         long deadlineNanos = environment.getMonotonicNanos() + timeout.toNanos();
         try {
             for (int nodeId : peerIds) {

@@ -206,8 +206,8 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         listenedVersion = catalog.version();
     }
 
-    private void announceVersion(long version) {
-        exchange.announceVersion(version, ACKNOWLEDGEMENT_TIMEOUT);
+    private void announceVersion(long version, Runnable concurrentAction) {
+        exchange.announceVersion(version, concurrentAction, ACKNOWLEDGEMENT_TIMEOUT);
         if (revocationVersion >= version) {
             boolean canRenewLeases =
                     !voters.listOutdatedMajorityIds(version, Set.of()).isEmpty();

@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +27,7 @@ public final class CatalogService {
     private final @Nullable Path localFile;
     private final ReentrantLock lock = new ReentrantLock();
     private final List<Consumer<Catalog>> listeners = new CopyOnWriteArrayList<>();
-    private volatile LongConsumer announcer = _ -> {};
+    private volatile Announcer announcer = (_, concurrentAction) -> concurrentAction.run();
     private final Map<Integer, Long> peerProcessIds = new ConcurrentHashMap<>();
     private volatile Observation observation;
     /** This node's version when it last learned of a process's start, including its own. */
@@ -41,6 +40,11 @@ public final class CatalogService {
      * belongs to no history that a put-back before those starts has discarded.
      */
     record Observation(Catalog catalog, Set<Long> processIds) {}
+
+    interface Announcer {
+        /** Sends {@code version} to the peers, runs {@code concurrentAction}, and waits until the reachable ones have it. */
+        void announceVersion(long version, Runnable concurrentAction);
+    }
 
     /** Creates a service that keeps no local copy. */
     public CatalogService(ObjectStore objectStore) throws IOException {
@@ -137,8 +141,25 @@ public final class CatalogService {
      * only if that is {@link SqlState#TRANSACTION_RESOLUTION_UNKNOWN}.
      */
     public Catalog update(Consumer<CatalogEditor> edit) {
-        Catalog updated = storeEdit(edit);
-        announcer.accept(updated.version());
+        Catalog base;
+        Catalog updated;
+        lock.lock();
+        try {
+            Set<Long> processIds = listPeerProcessIds();
+            repairStore();
+            do {
+                base = refresh();
+                CatalogEditor editor = new CatalogEditor(base);
+                edit.accept(editor);
+                updated = editor.getCatalog().equals(base)
+                        ? base
+                        : editor.build(base.identity().getLastBranchVersion() <= restartVersion);
+            } while (updated.version() > base.version() && !commitVersion(base, updated, processIds));
+        } finally {
+            lock.unlock();
+        }
+        long version = updated.version();
+        announcer.announceVersion(version, version > base.version() ? () -> store.writeTombstones(version) : () -> {});
         return updated;
     }
 
@@ -148,7 +169,7 @@ public final class CatalogService {
         listener.accept(getCatalog());
     }
 
-    void setAnnouncer(LongConsumer versionAnnouncer) {
+    void setAnnouncer(Announcer versionAnnouncer) {
         announcer = versionAnnouncer;
     }
 
@@ -189,31 +210,6 @@ public final class CatalogService {
 
     private Set<Long> listPeerProcessIds() {
         return Set.copyOf(peerProcessIds.values());
-    }
-
-    private Catalog storeEdit(Consumer<CatalogEditor> edit) {
-        Catalog edited;
-        lock.lock();
-        try {
-            Set<Long> processIds = listPeerProcessIds();
-            repairStore();
-            while (true) {
-                Catalog base = refresh();
-                CatalogEditor editor = new CatalogEditor(base);
-                edit.accept(editor);
-                if (editor.getCatalog().equals(base)) {
-                    return base;
-                }
-                edited = editor.build(base.identity().getLastBranchVersion() <= restartVersion);
-                if (commitVersion(base, edited, processIds)) {
-                    break;
-                }
-            }
-        } finally {
-            lock.unlock();
-        }
-        store.writeTombstones(edited.version());
-        return edited;
     }
 
     /** Stores and publishes {@code edited}. Returns false only if another edit is proved to have its version number. */
