@@ -109,6 +109,13 @@ final class StatementExecutor {
     }
 
     void runPortal(Portal portal, ParsedStatement parsed, long maxRowCount, Mode mode) {
+        // These statements write or discard the buffered rows by themselves.
+        if (!(parsed.statement() instanceof WriteStatement.Insert
+                || parsed.statement() instanceof SessionStatement.Commit
+                || parsed.statement() instanceof SessionStatement.Rollback
+                || parsed.statement() instanceof SessionStatement.RollbackToSavepoint)) {
+            state.transaction.flushInserts();
+        }
         RowFormat format = portal.format;
         if (format == null) {
             if (portal.hasStarted) {

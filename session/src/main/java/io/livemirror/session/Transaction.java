@@ -66,6 +66,8 @@ final class Transaction {
 
     private @Nullable TransactionSnapshot snapshot;
     private @Nullable PendingDefinitions definitions;
+    /** Follows {@link #definitions} and the last savepoint. */
+    private @Nullable InsertBuffer insertBuffer;
 
     Transaction(
             SqlService service,
@@ -166,6 +168,31 @@ final class Transaction {
         return rebased;
     }
 
+    /** Returns the catalog that a query would be planned in now. */
+    Catalog loadCatalog() {
+        Catalog committed = getCommittedCatalog();
+        return definitions == null ? committed : rebaseDefinitions(committed).catalog();
+    }
+
+    @Nullable
+    InsertBuffer getInsertBuffer() {
+        return insertBuffer;
+    }
+
+    /** Writes the rows of the current buffer, and replaces it. */
+    void replaceInsertBuffer(@Nullable InsertBuffer next) {
+        InsertBuffer previous = insertBuffer;
+        insertBuffer = null;
+        if (previous != null) {
+            previous.writeRows(loadCatalog());
+        }
+        insertBuffer = next;
+    }
+
+    void flushInserts() {
+        replaceInsertBuffer(null);
+    }
+
     /** Records the start of a query on {@code committed}, and returns the snapshot that it must share, if any. */
     @Nullable
     TransactionSnapshot acquireSnapshot(Catalog committed) {
@@ -228,6 +255,7 @@ final class Transaction {
 
     /** Stores the transaction's DDL as one catalog version. */
     void commitDefinitions() {
+        flushInserts();
         PendingDefinitions committed = definitions;
         definitions = null;
         if (committed != null) {
@@ -292,6 +320,7 @@ final class Transaction {
                 definitions == null
                         ? tables.getTemporaryTables()
                         : definitions.catalog().getWorkspaces().tables());
+        byteCount += insertBuffer == null ? 0 : insertBuffer.getByteCount();
         for (int index = 1; index < savepoints.size(); index++) {
             SessionSettings.State saved = savepoints.get(index).settings;
             byteCount += saved == savepoints.get(index - 1).settings ? 0 : saved.estimateBytes();
@@ -324,6 +353,7 @@ final class Transaction {
         settings.restoreState(savepoint.settings);
         objects.closePortals(portal -> portal.sequence > savepoint.portalSequence);
         definitions = savepoint.definitions;
+        insertBuffer = null;
     }
 
     boolean hasChosenSnapshot() {

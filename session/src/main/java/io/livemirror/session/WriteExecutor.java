@@ -1,5 +1,6 @@
 package io.livemirror.session;
 
+import io.livemirror.core.vector.Batch;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.Grant.Privilege;
@@ -119,7 +120,7 @@ final class WriteExecutor {
     String runWrite(Portal portal, WriteStatement statement) {
         return switch (statement) {
             case WriteStatement.CreateTableAs create -> createTable(portal, create);
-            case WriteStatement.Insert _ -> "INSERT 0 " + applyQuery(portal, statement);
+            case WriteStatement.Insert insert -> "INSERT 0 " + insertRows(portal, insert);
             case WriteStatement.Modify modify -> modify.action().kind() + " " + applyQuery(portal, statement);
             case WriteStatement.Merge _ -> "MERGE " + applyQuery(portal, statement);
             case WriteStatement.Refresh _ -> {
@@ -187,42 +188,70 @@ final class WriteExecutor {
         }
     }
 
+    private long insertRows(Portal portal, WriteStatement.Insert insert) {
+        BoundWrite bound = bindPermittedWrite(portal, insert);
+        PreparedStatement query = prepareQuery(portal, bound.query);
+        QueryRunner.Execution execution =
+                insert.query() == null ? queries.tryEvaluateValues(query, portal.parameters) : null;
+        boolean hasOnlyValues = execution != null;
+        if (execution == null) {
+            state.transaction.flushInserts();
+            execution = queries.startExecution(query, portal.parameters, null);
+        }
+        try (RowSource rows = execution.rows()) {
+            state.reportSnapshot(rows.getSnapshotMicros(), true);
+            List<ColumnSchema> columns = createTranslator(bound.table)
+                    .resolveColumns(insert.columnNames())
+                    .subList(0, execution.plan().query().columns().size());
+            if (hasOnlyValues && state.transaction.getDefinitions() != null && InsertBuffer.canDefer(bound.table, columns)) {
+                return bufferRows(bound.table, columns, rows);
+            }
+            state.transaction.flushInserts();
+            try (TableWrite write = new TableWrite(
+                    state, hasOnlyValues ? state.transaction.loadCatalog() : execution.plan().catalog(), bound.table, bound.privileges)) {
+                write.insertRows(rows, columns);
+                return write.finishWrite();
+            }
+        }
+    }
+
+    private long bufferRows(WritableTable table, List<ColumnSchema> columns, RowSource rows) {
+        InsertBuffer buffer = state.transaction.getInsertBuffer();
+        if (buffer == null || !buffer.canAppend(table, columns)) {
+            buffer = new InsertBuffer(state, table, columns);
+            state.transaction.replaceInsertBuffer(buffer);
+        }
+        long rowCount = 0;
+        for (Batch batch = rows.readBatch(Long.MAX_VALUE); batch != null; batch = rows.readBatch(Long.MAX_VALUE)) {
+            buffer.appendRows(batch);
+            rowCount += batch.rowCount();
+        }
+        return rowCount;
+    }
+
+    /** Runs UPDATE, DELETE, MERGE or REFRESH. */
     private long applyQuery(Portal portal, WriteStatement statement) {
-        BoundWrite bound = bindWrite(getText(portal), statement);
-        TableWrite.requirePermission(state, loadCatalog(), bound.table, bound.privileges);
-        QueryRunner.Execution execution = startQuery(statement, prepareQuery(portal, bound.query), portal.parameters);
+        BoundWrite bound = bindPermittedWrite(portal, statement);
+        boolean isRefresh = statement instanceof WriteStatement.Refresh;
+        QueryRunner.Execution execution = (isRefresh ? new QueryRunner(state, false) : queries)
+                .startExecution(prepareQuery(portal, bound.query), portal.parameters, null);
         try (RowSource rows = execution.rows();
                 TableWrite write = new TableWrite(state, execution.plan().catalog(), bound.table, bound.privileges)) {
             state.reportSnapshot(rows.getSnapshotMicros(), true);
-            TableSchema schema = bound.table.getSchema();
-            switch (statement) {
-                case WriteStatement.Insert insert ->
-                    write.insertRows(
-                            rows,
-                            createTranslator(bound.table)
-                                    .resolveColumns(insert.columnNames())
-                                    .subList(
-                                            0,
-                                            execution.plan().query().columns().size()));
-                case WriteStatement.Refresh _ -> {
-                    write.deleteAllRows();
-                    write.insertRows(rows, schema.columns());
-                }
-                default -> write.applyActions(rows, statement instanceof WriteStatement.Merge);
+            if (isRefresh) {
+                write.deleteAllRows();
+                write.insertRows(rows, bound.table.getSchema().columns());
+            } else {
+                write.applyActions(rows, statement instanceof WriteStatement.Merge);
             }
             return write.finishWrite();
         }
     }
 
-    private QueryRunner.Execution startQuery(
-            WriteStatement statement, PreparedStatement query, List<Literal> parameters) {
-        if (statement instanceof WriteStatement.Refresh) {
-            return new QueryRunner(state, false).startExecution(query, parameters, null);
-        }
-        QueryRunner.Execution evaluated = (statement instanceof WriteStatement.Insert insert && insert.query() == null)
-                ? queries.tryEvaluateValues(query, parameters)
-                : null;
-        return evaluated != null ? evaluated : queries.startExecution(query, parameters, null);
+    private BoundWrite bindPermittedWrite(Portal portal, WriteStatement statement) {
+        BoundWrite bound = bindWrite(getText(portal), statement);
+        TableWrite.requirePermission(state, state.transaction.loadCatalog(), bound.table, bound.privileges);
+        return bound;
     }
 
     private long copyRows(WriteStatement.CopyFrom copy) {
@@ -252,7 +281,7 @@ final class WriteExecutor {
 
     private TableWrite openWrite(WritableTable table, Set<Privilege> privileges) {
         state.confirmRights();
-        Catalog catalog = loadCatalog();
+        Catalog catalog = state.transaction.loadCatalog();
         TableWrite.requirePermission(state, catalog, table, privileges);
         return new TableWrite(state, catalog, table, privileges);
     }
@@ -279,7 +308,7 @@ final class WriteExecutor {
                         translator -> translator.translateMerge(merge));
             case WriteStatement.Refresh refresh -> {
                 WritableTable table = resolveTable(refresh.name());
-                Catalog catalog = loadCatalog();
+                Catalog catalog = state.transaction.loadCatalog();
                 ViewDefinition view = catalog.views()
                         .get(RowChange.reloadTable(catalog, table).viewId());
                 if (view == null) {
@@ -328,12 +357,12 @@ final class WriteExecutor {
     }
 
     private WritableTable resolveTable(QualifiedName name) {
-        Catalog catalog = loadCatalog();
+        Catalog catalog = state.transaction.loadCatalog();
         Relation relation = state.getSearchPath().findRelation(catalog, name.schemaName(), name.name());
         // A commit on another node, which can have given the name to another table, can have missed this one.
         if ((relation == null || !isPrivate(catalog, relation))
                 && state.service.environment.propagator().confirmCatalog().version() > catalog.version()) {
-            catalog = loadCatalog();
+            catalog = state.transaction.loadCatalog();
             relation = state.getSearchPath().findRelation(catalog, name.schemaName(), name.name());
         }
         if (relation == null) {
@@ -358,14 +387,6 @@ final class WriteExecutor {
                         && !Objects.equals(
                                 pending.base().getWorkspaces().tables().get(relationId),
                                 pending.catalog().getWorkspaces().tables().get(relationId)));
-    }
-
-    /** Returns the catalog that a query would be planned in now. */
-    private Catalog loadCatalog() {
-        Catalog committed = state.transaction.getCommittedCatalog();
-        return state.transaction.getDefinitions() == null
-                ? committed
-                : state.transaction.rebaseDefinitions(committed).catalog();
     }
 
     private static WriteQueries createTranslator(WritableTable table) {

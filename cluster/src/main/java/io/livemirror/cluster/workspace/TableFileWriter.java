@@ -111,7 +111,7 @@ public final class TableFileWriter implements AutoCloseable {
         submitTask(inputBytes, () -> {
             List<Batch> batches = new ArrayList<>();
             for (Batch batch : rows.get()) {
-                checkNotNull(columns, batch);
+                checkNotNull(table, columns, batch);
                 if (batch.rowCount() <= EncodedColumn.BLOCK_ROW_COUNT) {
                     batches.add(batch);
                 } else {
@@ -232,7 +232,8 @@ public final class TableFileWriter implements AutoCloseable {
         }
     }
 
-    private void checkNotNull(List<ColumnSchema> columns, Batch batch) {
+    /** Fails if a row of {@code batch}, which has {@code columns}, violates NOT NULL. */
+    public static void checkNotNull(TableSchema table, List<ColumnSchema> columns, Batch batch) {
         for (ColumnSchema column : table.columns()) {
             if (column.nullable()) {
                 continue;

@@ -65,6 +65,36 @@ class WritableTableTest {
     }
 
     @Test
+    void consecutiveInsertsAreSeenAndRolledBackInOrder() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE queue (id int NOT NULL, note text); CREATE TEMP TABLE side (id int)
+                ana: BEGIN; INSERT INTO queue VALUES (1); INSERT INTO queue VALUES (2); INSERT INTO queue VALUES (3, 'a'); INSERT INTO side VALUES (1); INSERT INTO queue VALUES (4)
+                ana: INSERT INTO queue VALUES ((SELECT max(id) + 1 FROM queue)); INSERT INTO queue VALUES (6); INSERT INTO side SELECT sum(id) FROM queue
+                ana: INSERT INTO queue VALUES (7); SAVEPOINT s; INSERT INTO queue VALUES (8)
+                ana: INSERT INTO queue VALUES (9), (NULL)
+                ana: ROLLBACK TO s; INSERT INTO queue VALUES (10); UPDATE queue SET note = 'b' WHERE id > 6; INSERT INTO queue VALUES (11)
+                ana2: TABLE queue
+                ana: COMMIT
+                ana: BEGIN; INSERT INTO queue VALUES (12); INSERT INTO queue VALUES (13); ROLLBACK
+                ana: INSERT INTO queue VALUES (14); INSERT INTO queue VALUES (15)
+                ana: INSERT INTO queue VALUES (16); INSERT INTO queue VALUES (17); INSERT INTO queue (note) VALUES ('c')
+                ana2: SELECT * FROM queue ORDER BY 1
+                ana: SELECT * FROM side ORDER BY 1
+                """);
+        servers.compareAction("ana", "a batch of several buffers", connection -> {
+            try (var statement = connection.prepareStatement("INSERT INTO queue VALUES (?, ?)")) {
+                for (int id = 0; id < 3000; id++) {
+                    statement.setInt(1, id);
+                    statement.setString(2, id % 7 == 0 ? null : "x".repeat(id % 600));
+                    statement.addBatch();
+                }
+                return Arrays.stream(statement.executeBatch()).sum();
+            }
+        });
+        servers.compareScript("ana2: SELECT count(*), count(note), sum(id * length(note)) FROM queue");
+    }
+
+    @Test
     void catalogDescribesWritableTables() throws Exception {
         servers.compareScript("""
                 ana: CREATE TABLE described (id int DEFAULT 0, note text DEFAULT 'it''s', at timestamptz DEFAULT now(), is_new bool DEFAULT 'yes', plain int)
