@@ -38,7 +38,7 @@ export const TABLE_PAGES = {
     columns: [
       createTextColumn("Schema", "schema_name"),
       { title: "Table", getValue: createColumnList },
-      { title: "State", className: "wrapped", getValue: (table) => (table.is_view === "t" ? "view" : (table.problem ?? "ready")) },
+      { title: "State", className: "wrapped", getValue: (table) => (table.is_view === "t" ? "view" : (table.problem ?? (table.is_writable === "t" ? "writable" : "ready"))) },
       createNumberColumn("Live rows", "live_row_count", formatCount),
       createNumberColumn("Dead rows", "dead_row_count", formatCount),
       createNumberColumn("Files", "file_count", formatCount),

@@ -422,7 +422,7 @@ class ConsoleTest {
             other.execute("""
                     CREATE TABLE depot (id int PRIMARY KEY); CREATE TABLE parcel (id int PRIMARY KEY);
                     CREATE SOURCE a; CREATE SOURCE b; CREATE SOURCE c; CREATE SOURCE next WITH (staged = true);
-                    ALTER TABLE depot SET REFERENCE SOURCE a""");
+                    ALTER TABLE depot SET REFERENCE SOURCE a; CREATE MATERIALIZED VIEW saved AS SELECT generate_series(1, 7)""");
             String insert = "{'op':'insert','table':'%s','row':{'id':1}}";
             for (String name : List.of("a", "b", "c", "next")) {
                 other.ingest(name, formatTransaction(1, 1, insert.formatted("depot"), insert.formatted("parcel")))
@@ -431,12 +431,14 @@ class ConsoleTest {
             browser.openPage(
                     "http://127.0.0.1:%d/#tables".formatted(other.getNode(1).httpPort()));
             waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] td:nth-child(4)"))
-                    .containsExactly("1", "3"));
+                    .containsExactly("1", "3", "7"));
             other.getProcesses().stopNode(2);
             other.getProcesses().stopNode(3);
             waitUntil(() -> assertThat(browser.listTexts("[data-page=tables] td:nth-child(3)"))
-                    .hasSize(2)
-                    .allMatch(state -> state.contains("no counts from")));
+                    .satisfiesExactly(
+                            state -> assertThat(state).contains("no counts from"),
+                            state -> assertThat(state).contains("no counts from"),
+                            state -> assertThat(state).isEqualTo("writable")));
         }
     }
 

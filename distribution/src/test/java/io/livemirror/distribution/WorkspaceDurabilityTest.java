@@ -1,6 +1,5 @@
 package io.livemirror.distribution;
 
-import io.livemirror.execution.scheduler.QueryScheduler;
 import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.distribution.fixture.TestS3;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.scheduler.QueryScheduler;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.objectstore.S3ObjectStore;
 import java.nio.file.Path;
@@ -113,24 +113,36 @@ class WorkspaceDurabilityTest {
                 QueryScheduler scheduler = new QueryScheduler(2, memory);
                 ObjectStore first = new S3ObjectStore(s3.getSettings(), directory.resolve("first"));
                 ObjectStore second = new S3ObjectStore(s3.getSettings(), directory.resolve("second"))) {
-                TableFileStore firstFiles = new TableFileStore(1, first, pool);
-                TableFileStore secondFiles = new TableFileStore(2, second, pool);
-                try (TableFileWriter writer =
-                        new TableFileWriter(firstFiles, firstFiles.openLease(), table, "t", memory, () -> scheduler.createTask(false), _ -> {});
-                TableFileWriter rewriter =
-                        new TableFileWriter(secondFiles, secondFiles.openLease(), table, "t", memory, () -> scheduler.createTask(false), _ -> {})) {
-            writer.submitRows(
-                    table.columns(),
-                    0,
-                    () -> List.of(new Batch(
-                            new ColumnVector[] {
-                                new LongVector(LongStream.range(0, 500_000).toArray(), null)
-                            },
-                            500_000)));
-            rewriter.submitRewrite(writer.waitForFiles(), BitSet.valueOf(new long[] {1}));
-            assertThat(secondFiles.computeStatistics(rewriter.waitForFiles(), column))
-                    .isEqualTo(new ColumnStatistics(1, 499_999, false));
-}
+            TableFileStore firstFiles = new TableFileStore(1, first, pool);
+            TableFileStore secondFiles = new TableFileStore(2, second, pool);
+            try (TableFileWriter writer = new TableFileWriter(
+                            firstFiles,
+                            firstFiles.openLease(),
+                            table,
+                            "t",
+                            memory,
+                            () -> scheduler.createTask(false),
+                            _ -> {});
+                    TableFileWriter rewriter = new TableFileWriter(
+                            secondFiles,
+                            secondFiles.openLease(),
+                            table,
+                            "t",
+                            memory,
+                            () -> scheduler.createTask(false),
+                            _ -> {})) {
+                writer.submitRows(
+                        table.columns(),
+                        0,
+                        () -> List.of(new Batch(
+                                new ColumnVector[] {
+                                    new LongVector(LongStream.range(0, 500_000).toArray(), null)
+                                },
+                                500_000)));
+                rewriter.submitRewrite(writer.waitForFiles(), BitSet.valueOf(new long[] {1}));
+                assertThat(secondFiles.computeStatistics(rewriter.waitForFiles(), column))
+                        .isEqualTo(new ColumnStatistics(1, 499_999, false));
+            }
         }
     }
 

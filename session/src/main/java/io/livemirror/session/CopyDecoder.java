@@ -1,12 +1,12 @@
 package io.livemirror.session;
 
-import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.cluster.workspace.TableFileWriter;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.BinaryFormat;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;

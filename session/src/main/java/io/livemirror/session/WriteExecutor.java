@@ -1,6 +1,5 @@
 package io.livemirror.session;
 
-import io.livemirror.core.vector.Batch;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.Grant.Privilege;
@@ -11,11 +10,11 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.ddl.DefinitionCompiler;
 import io.livemirror.definition.ddl.RowChange;
 import io.livemirror.definition.relation.SearchPath;
-import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.ParsedStatement;
@@ -203,12 +202,19 @@ final class WriteExecutor {
             List<ColumnSchema> columns = createTranslator(bound.table)
                     .resolveColumns(insert.columnNames())
                     .subList(0, execution.plan().query().columns().size());
-            if (hasOnlyValues && state.transaction.getDefinitions() != null && InsertBuffer.canDefer(bound.table, columns)) {
+            if (hasOnlyValues
+                    && state.transaction.getDefinitions() != null
+                    && InsertBuffer.canDefer(bound.table, columns)) {
                 return bufferRows(bound.table, columns, rows);
             }
             state.transaction.flushInserts();
             try (TableWrite write = new TableWrite(
-                    state, hasOnlyValues ? state.transaction.loadCatalog() : execution.plan().catalog(), bound.table, bound.privileges)) {
+                    state,
+                    hasOnlyValues
+                            ? state.transaction.loadCatalog()
+                            : execution.plan().catalog(),
+                    bound.table,
+                    bound.privileges)) {
                 write.insertRows(rows, columns);
                 return write.finishWrite();
             }

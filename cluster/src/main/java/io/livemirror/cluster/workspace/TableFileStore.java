@@ -1,6 +1,5 @@
 package io.livemirror.cluster.workspace;
 
-import io.livemirror.core.io.IoClass;
 import io.livemirror.catalog.TableFile;
 import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.buffer.BufferPool;
@@ -9,6 +8,7 @@ import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.RowGroupReader;
