@@ -134,10 +134,9 @@ final class MovePlanner {
         return node != null && !node.draining() && !nodes.lostNodeIds().contains(nodeId);
     }
 
-    /** A restarted node rebuilds all its replicas at once, as it does after a crash. */
     private Optional<Placement> returnReplica(SourceDefinition source, Role role) {
         return listOriginalHolders(source.placement(), role).stream()
-                .filter(nodeId -> canTakeRole(source.placement(), role, nodeId))
+                .filter(nodeId -> canTakeRole(source.placement(), role, nodeId) && hasRoomForArrival(role, nodeId))
                 .findFirst()
                 .map(nodeId -> addReplica(source, role, nodeId));
     }
@@ -253,13 +252,14 @@ final class MovePlanner {
 
     private Stream<Integer> listCandidates(Placement placement, Role role) {
         return eligibleNodeIds.stream()
-                .filter(nodeId -> canTakeRole(placement, role, nodeId))
-                .filter(nodeId -> role == Role.LEADER
-                        || getArrivals(nodeId).size() < MIN_ARRIVAL_COUNT
-                        || getArrivals(nodeId).stream()
-                                        .mapToDouble(sourceWeights::applyAsDouble)
-                                        .sum()
-                                < MAX_ARRIVAL_WEIGHT);
+                .filter(nodeId -> canTakeRole(placement, role, nodeId) && hasRoomForArrival(role, nodeId));
+    }
+
+    private boolean hasRoomForArrival(Role role, int nodeId) {
+        Set<Integer> sourceIds = getArrivals(nodeId);
+        return role == Role.LEADER
+                || sourceIds.size() < MIN_ARRIVAL_COUNT
+                || sourceIds.stream().mapToDouble(sourceWeights::applyAsDouble).sum() < MAX_ARRIVAL_WEIGHT;
     }
 
     private boolean canTakeRole(Placement placement, Role role, int nodeId) {

@@ -176,6 +176,26 @@ class MovePlannerTest {
     }
 
     @Test
+    void restartedNodeGetsItsReplicasBackAtTheSameBoundedRate() {
+        addNodes(1, 4, 1);
+        addSources(48);
+        List<Double> originalLoads = listLoads(Role.SERVING);
+        edit(editor -> editor.putNode(catalog.nodes().get(1).withRestarting(true)));
+        converge();
+        assertThat(listLoads(Role.LOG).getFirst()).isZero();
+
+        edit(editor -> editor.putNode(catalog.nodes().get(1).withRestarting(false)));
+        edit(editor -> planRound(Set.of(1, 2, 3, 4)).forEach(editor::putSource));
+        assertThat(listLoads(Role.LOG).getFirst()).isEqualTo(8);
+        joiningNodeIds.add(1);
+        assertThat(planRound(Set.of(1, 2, 3, 4))).isEmpty();
+
+        joiningNodeIds.clear();
+        converge();
+        assertThat(listLoads(Role.SERVING)).isEqualTo(originalLoads);
+    }
+
+    @Test
     void randomClustersConvergeAcrossZones() {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
