@@ -1,6 +1,7 @@
 package io.livemirror.storage.memory;
 
 import io.livemirror.core.memory.NativeMemory;
+import io.livemirror.core.libc.ThreadPriority;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -58,7 +59,11 @@ public final class HeapPages {
             MemorySegment memory = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
             for (long offset = 0; offset < memory.byteSize(); offset += CHUNK_BYTES) {
                 MemorySegment chunk = memory.asSlice(offset, Math.min(CHUNK_BYTES, memory.byteSize() - offset));
-                executor.execute(() -> allocateChunk(chunk));
+                executor.execute(() -> {
+                    // Other nodes on this machine would otherwise wait for a core.
+                    ThreadPriority.lowerCurrentThread();
+                    allocateChunk(chunk);
+                });
             }
         }
     }
