@@ -245,7 +245,7 @@ final class SourceReplica {
         }
         updateState(backlogBytes, control != null);
         updateStarvation(backlogBytes);
-        updateReplayPriority(state.isUpToDate() || control != null);
+        updateReplayPriority(state.isUpToDate() || control != null || hasLogOnlyLeader());
         long submittedIndex = session == null ? group.getCommitIndex() : session.getSubmittedIndex();
         checkpointFailures.followSession(session);
         group.setApplicationState(computeApplicationState(), submittedIndex);
@@ -267,7 +267,9 @@ final class SourceReplica {
                         || (isLeader && nowMicros - smallBacklogMicros < LEADER_BACKLOG_TIMEOUT_MICROS);
         ReplicaState next = computeNextState(hasSmallBacklog, nowMicros);
         if (next != state) {
-            LOGGER.debug("The replica of sourceId={} goes from {} to {}", definition.id(), state, next);
+            LOGGER.debug(
+                    "The replica of sourceId={} goes from {} to {}: leaderId={} backlogBytes={}",
+                    definition.id(), state, next, group.getLeaderId(), backlogBytes);
             state = next;
             stateStartMicros = nowMicros;
         }
@@ -302,6 +304,12 @@ final class SourceReplica {
                 hasBacklog,
                 watermarkMicros,
                 session == null ? 0 : session.getWorkMicros());
+    }
+
+    /** Such a member leads only while no replica is up to date, as after a power loss. */
+    private boolean hasLogOnlyLeader() {
+        return group.getLeaderId() != 0
+                && !definition.placement().servingNodeIds().contains(group.getLeaderId());
     }
 
     /** {@code isAwaited} means that queries or a sender wait for the replay. */

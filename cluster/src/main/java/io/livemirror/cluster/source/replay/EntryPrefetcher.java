@@ -48,6 +48,7 @@ final class EntryPrefetcher {
     private final Queue<Task> tasks = new ArrayDeque<>();
     private long requestedIndex;
     private long taskMicros;
+    private boolean hasLowPriority = true;
 
     /** The decoded body of the entry with {@code index}, {@code term} and {@code digest}, and what was found for it. */
     record Result(long index, long term, long digest, ChangeBatch batch, Prefetch prefetch) {}
@@ -75,6 +76,19 @@ final class EntryPrefetcher {
         this.environment = environment;
         log = group.getLog();
         reader = group.createReader();
+    }
+
+    void setPriority(ReplayThreads.Priority priority) {
+        hasLowPriority = priority == ReplayThreads.Priority.CATCH_UP;
+    }
+
+    /** A prefetch takes about as much CPU time as the replay, so it yields whenever that does. */
+    private void executeTask(Runnable task) {
+        if (hasLowPriority) {
+            environment.replayThreads().executeTask(ReplayThreads.Priority.CATCH_UP, task);
+        } else {
+            environment.prefetchExecutor().execute(task);
+        }
     }
 
     /** Starts the tasks that are due, and returns the last entry that replay should be given. */
@@ -127,7 +141,7 @@ final class EntryPrefetcher {
         }
         if (!requests.isEmpty()) {
             tasks.add(task);
-            environment.prefetchExecutor().execute(() -> {
+            executeTask(() -> {
                 long startMicros = environment.clock().getMicros();
                 List<Result> taskResults = prefetchEntries(store, requests);
                 long durationMicros = environment.clock().getMicros() - startMicros;

@@ -165,6 +165,7 @@ public final class ReplaySession {
 
     public void setPriority(ReplayThreads.Priority priority) {
         replayer.setPriority(priority);
+        prefetcher.setPriority(priority);
     }
 
     /** Returns whether the {@link ReplayPacer} delays an entry. */
