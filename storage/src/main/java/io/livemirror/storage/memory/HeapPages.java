@@ -1,7 +1,7 @@
 package io.livemirror.storage.memory;
 
-import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.libc.ThreadPriority;
+import io.livemirror.core.memory.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -118,7 +118,11 @@ public final class Benchmark {
             if (settings.scenario().hasEvent()) {
                 run.getChanges().setPeakRateFactor(ChangeMix.OVERLOAD_FACTOR);
             }
-            if (settings.scenario().hasMaintenance() || settings.scenario().killsNodes()) {
+            // Others can stop the nodes of --servers. A local node that drops a connection without such an event has a
+            // bug.
+            if (cluster == null
+                    || settings.scenario().hasMaintenance()
+                    || settings.scenario().killsNodes()) {
                 run.enableResending();
             }
             run.startLoad(settings.startMicros());

@@ -269,7 +269,11 @@ final class SourceReplica {
         if (next != state) {
             LOGGER.debug(
                     "The replica of sourceId={} goes from {} to {}: leaderId={} backlogBytes={}",
-                    definition.id(), state, next, group.getLeaderId(), backlogBytes);
+                    definition.id(),
+                    state,
+                    next,
+                    group.getLeaderId(),
+                    backlogBytes);
             state = next;
             stateStartMicros = nowMicros;
         }
