@@ -72,6 +72,11 @@ final class CachedFile implements ReadableFile {
     }
 
     @Override
+    public boolean isLocalRange(long start, long end) {
+        return object.requestChunks(start, end);
+    }
+
+    @Override
     public void requestRange(long start, long end) {
         CachedObject copy = object;
         if (copy.requestChunks(start, end)) {

@@ -456,8 +456,10 @@ public final class FileColumnReader implements EncodedColumn {
                 return address;
             }
         }
-        // A thread that waits for I/O holds no memory of the pool.
-        hasWaited |= column.file.loadRange(extent.offset(), endOffset);
+        if (uncached != null || !column.file.file().isLocalRange(extent.offset(), endOffset)) {
+            // A thread that waits for I/O holds no memory of the pool.
+            hasWaited |= column.file.loadRange(extent.offset(), endOffset);
+        }
         long plainBytes = sumPlainBytes(index, endIndex);
         long storedBytes = endOffset - extent.offset();
         // Blocks are unpacked in place. No stored one may end before its plain form, also if padding follows it in the

@@ -124,6 +124,11 @@ public final class LocalFile implements ReadableFile {
     }
 
     @Override
+    public boolean isLocalRange(long start, long end) {
+        return true;
+    }
+
+    @Override
     public void requestRange(long start, long end) {
         try {
             FileCalls.requestRange(acquireDescriptor(), start, end - start);

@@ -38,6 +38,11 @@ public interface ReadableFile extends AutoCloseable {
         return null;
     }
 
+    /** Returns whether a range is known to be on the local disk, so that {@link #findUncachedRange} shows whether its read waits. */
+    default boolean isLocalRange(long start, long end) {
+        return false;
+    }
+
     /** Starts loading a short range, and does not wait for it. */
     default void requestRange(long start, long end) {}
 

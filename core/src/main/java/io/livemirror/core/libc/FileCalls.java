@@ -39,10 +39,13 @@ public final class FileCalls {
     /** Its number is the same on every architecture. */
     private static final long SYS_CACHESTAT = 451;
 
+    private static final int RANGE_FIELD_COUNT = 2;
     private static final int CACHESTAT_FIELD_COUNT = 5;
+    private static final ThreadLocal<MemorySegment> CACHESTAT_BUFFERS =
+            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, RANGE_FIELD_COUNT + CACHESTAT_FIELD_COUNT));
     private static final @Nullable MethodHandle CACHESTAT = Libc.findLinuxFunction(
             "syscall",
-            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG),
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
     private static final int RWF_NOWAIT = 8;
     private static final @Nullable MethodHandle PREADV2 = Libc.findLinuxFunction(
@@ -93,19 +96,18 @@ public final class FileCalls {
             return false;
         }
         long lastPosition = position + byteCount - 1;
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment range = arena.allocate(JAVA_LONG, 2 + CACHESTAT_FIELD_COUNT);
-            MemorySegment result = range.asSlice(2 * Long.BYTES);
-            range.setAtIndex(JAVA_LONG, 0, position);
-            range.setAtIndex(JAVA_LONG, 1, byteCount);
-            if (runCall(() -> (long) cachestat.invokeExact(SYS_CACHESTAT, (long) descriptor, range, result, 0L)) == 0) {
-                return result.get(JAVA_LONG, 0) > lastPosition / UnsafeApi.pageSize() - position / UnsafeApi.pageSize();
-            }
-            // Before Linux 6.5, the last byte stands for the range.
-            range.setAtIndex(JAVA_LONG, 0, result.address());
-            range.setAtIndex(JAVA_LONG, 1, 1);
-            return runCall(() -> (long) preadv2.invokeExact(descriptor, range, 1, lastPosition, RWF_NOWAIT)) >= 0;
+        MemorySegment range = CACHESTAT_BUFFERS.get();
+        long rangeAddress = range.address();
+        long resultAddress = rangeAddress + RANGE_FIELD_COUNT * Long.BYTES;
+        range.setAtIndex(JAVA_LONG, 0, position);
+        range.setAtIndex(JAVA_LONG, 1, byteCount);
+        if (runCall(() -> (long) cachestat.invokeExact(SYS_CACHESTAT, (long) descriptor, rangeAddress, resultAddress, 0L)) == 0) {
+            return range.getAtIndex(JAVA_LONG, RANGE_FIELD_COUNT) > lastPosition / UnsafeApi.pageSize() - position / UnsafeApi.pageSize();
         }
+        // Before Linux 6.5, the last byte stands for the range.
+        range.setAtIndex(JAVA_LONG, 0, resultAddress);
+        range.setAtIndex(JAVA_LONG, 1, 1);
+        return runCall(() -> (long) preadv2.invokeExact(descriptor, range, 1, lastPosition, RWF_NOWAIT)) >= 0;
     }
 
     public static boolean supportsHoles() {

@@ -38,6 +38,11 @@ public class FileSlice implements ReadableFile {
     }
 
     @Override
+    public boolean isLocalRange(long start, long end) {
+        return pack.isLocalRange(slice.offset() + start, slice.offset() + end);
+    }
+
+    @Override
     public void requestRange(long start, long end) {
         pack.requestRange(slice.offset() + start, slice.offset() + end);
     }

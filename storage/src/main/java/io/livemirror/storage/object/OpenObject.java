@@ -47,6 +47,11 @@ final class OpenObject implements ReadableFile {
     }
 
     @Override
+    public boolean isLocalRange(long start, long end) {
+        return getFile().isLocalRange(start, end);
+    }
+
+    @Override
     public void requestRange(long start, long end) {
         getFile().requestRange(start, end);
     }
