@@ -41,8 +41,8 @@ public final class FileCalls {
 
     private static final int RANGE_FIELD_COUNT = 2;
     private static final int CACHESTAT_FIELD_COUNT = 5;
-    private static final ThreadLocal<MemorySegment> CACHESTAT_BUFFERS =
-            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, RANGE_FIELD_COUNT + CACHESTAT_FIELD_COUNT));
+    private static final ThreadLocal<MemorySegment> CACHESTAT_BUFFERS = ThreadLocal.withInitial(
+            () -> Arena.ofAuto().allocate(JAVA_LONG, RANGE_FIELD_COUNT + CACHESTAT_FIELD_COUNT));
     private static final @Nullable MethodHandle CACHESTAT = Libc.findLinuxFunction(
             "syscall",
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
@@ -101,8 +101,11 @@ public final class FileCalls {
         long resultAddress = rangeAddress + RANGE_FIELD_COUNT * Long.BYTES;
         range.setAtIndex(JAVA_LONG, 0, position);
         range.setAtIndex(JAVA_LONG, 1, byteCount);
-        if (runCall(() -> (long) cachestat.invokeExact(SYS_CACHESTAT, (long) descriptor, rangeAddress, resultAddress, 0L)) == 0) {
-            return range.getAtIndex(JAVA_LONG, RANGE_FIELD_COUNT) > lastPosition / UnsafeApi.pageSize() - position / UnsafeApi.pageSize();
+        if (runCall(() ->
+                        (long) cachestat.invokeExact(SYS_CACHESTAT, (long) descriptor, rangeAddress, resultAddress, 0L))
+                == 0) {
+            return range.getAtIndex(JAVA_LONG, RANGE_FIELD_COUNT)
+                    > lastPosition / UnsafeApi.pageSize() - position / UnsafeApi.pageSize();
         }
         // Before Linux 6.5, the last byte stands for the range.
         range.setAtIndex(JAVA_LONG, 0, resultAddress);

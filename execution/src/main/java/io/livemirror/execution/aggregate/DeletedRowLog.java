@@ -36,6 +36,8 @@ final class DeletedRowLog {
     /** With more deletions than this between two runs, a query scans again. */
     private static final int MAX_CHUNK_ROW_COUNT = 1 << 20;
 
+    private static final int MAX_INITIAL_ROW_COUNT = 1 << 14;
+
     /** Rows that span more ids are in smaller blocks, so that a query which needs few of them causes few disk reads. */
     private static final int MAX_DENSE_BLOCK_ID_COUNT = 1 << 24;
 
@@ -103,6 +105,7 @@ final class DeletedRowLog {
         DeletedRowLog stepLog = new DeletedRowLog(cache.createStepCache(), clock);
         stepLog.demandsByOwner.putAll(demandsByOwner);
         stepLog.copiers.putAll(copiers);
+        stepLog.deletionsPerMicrosecond = deletionsPerMicrosecond;
         return stepLog;
     }
 
@@ -192,7 +195,7 @@ final class DeletedRowLog {
     private @Nullable Chunk tryReadChunk(TableHistory history, long afterTimestamp, long throughTimestamp) {
         double intervalMicros = (double) throughTimestamp - (double) afterTimestamp + 1;
         PairArray deletions = new PairArray(
-                (int) Math.clamp(1.25 * deletionsPerMicrosecond * intervalMicros, 64, Batch.TARGET_ROW_COUNT));
+                (int) Math.clamp(1.25 * deletionsPerMicrosecond * intervalMicros, 64, MAX_INITIAL_ROW_COUNT));
         boolean isKept = history.tryVisitDeletions(afterTimestamp, throughTimestamp, (timestamp, rowId) -> {
             if (deletions.getSize() < MAX_CHUNK_ROW_COUNT) {
                 deletions.addPair(rowId, timestamp);

@@ -77,7 +77,7 @@ public final class RowCopy implements AutoCloseable {
     /**
      * Adds the reads of the ascending {@code rowIndexes} to {@code batch}. The result is usable once those have run.
      *
-     * @param cachesRecords whether the pool should keep each record that is read from the disk
+     * @param cachesRecords whether the pool should keep each record that is read from the file
      */
     public @Nullable Records requestRecords(int[] rowIndexes, boolean cachesRecords, ReadBatch batch) {
         Pages pages = findPages();
@@ -199,30 +199,26 @@ public final class RowCopy implements AutoCloseable {
 
         LocalRange range = file.findUncachedRange(position, position + RecordLayout.PAGE_BYTES);
         if (range != null) {
-            batch.addRead(range, page -> {
-                if (tryAcceptPage(pages, position, page, records, from, to) && records.cachesRecords) {
-                    records.addToCache(from, to);
-                }
-            });
+            batch.addRead(range, page -> acceptPage(pages, position, page, records, from, to));
             return;
         }
         try {
             MemorySegment page = PAGE_BUFFERS.get();
             file.readBytes(position, page);
-            tryAcceptPage(pages, position, page, records, from, to);
+            acceptPage(pages, position, page, records, from, to);
         } catch (IOException _) {
             isDamaged = true;
         }
     }
 
-    private static boolean tryAcceptPage(
-            Pages pages, long position, MemorySegment page, Records records, int from, int to) {
-        boolean isValid = pages.layout.isPageValid(position, page);
-        if (isValid) {
+    private static void acceptPage(Pages pages, long position, MemorySegment page, Records records, int from, int to) {
+        if (pages.layout.isPageValid(position, page)) {
             records.copyFromPage(page, from, to);
+            if (records.cachesRecords) {
+                records.addToCache(from, to);
+            }
             offerToPool(pages, getPageIndex(position), page);
         }
-        return isValid;
     }
 
     private static void offerToPool(Pages pages, int pageIndex, MemorySegment page) {
