@@ -61,3 +61,23 @@ SELECT sale.id, note, category FROM sale JOIN item ON item.id * 17 - 300 = custo
 
 -- A filter that is too slow to evaluate on a sample
 SELECT sale.id, name FROM sale LEFT JOIN item ON code = item_id WHERE sale.id = 7 AND length(factorial(20000 + sale.id % 2)::text) > 0
+
+-- Pivots, whose conditions are evaluated on groups
+SELECT quantity, sum(CASE WHEN category = 'c1' THEN price ELSE 0 END), sum(CASE WHEN category IS NULL THEN discount ELSE 0 END), count(*) FILTER (WHERE category > 'c3'), count(*) FROM sale JOIN item ON code = item_id GROUP BY 1
+SELECT count(CASE WHEN quantity = 1 THEN 1 END), avg(CASE quantity WHEN 2 THEN price WHEN 3 THEN cost END), max(note) FILTER (WHERE category = 'c2'), min(CASE WHEN quantity < 5 THEN name ELSE brand END) FROM sale LEFT JOIN item ON code = item_id
+SELECT category, sum(CASE WHEN quantity = 0 THEN 0 WHEN 10 / quantity > 2 THEN big END), avg(price) FILTER (WHERE quantity IS NULL), bool_or(CASE WHEN quantity = 4 THEN price > 49 END) FROM sale JOIN item ON code = item_id GROUP BY 1
+SELECT sum(CASE WHEN quantity > 0 THEN item_id / quantity END), sum(100 / quantity) FILTER (WHERE quantity <> 0), sum(big + quantity::bigint * 1000000) FILTER (WHERE quantity = 0) FROM sale JOIN item ON code = item_id
+SELECT count(*) FILTER (WHERE quantity = 1), sum(CASE WHEN quantity = 2 THEN price ELSE 0 END), count(*) FROM sale JOIN item ON code = item_id WHERE sale.id < (SELECT 0)
+SELECT sum(CASE WHEN discount::text = '1.0' THEN 1 ELSE 0 END), count(*) FILTER (WHERE discount::text = '1') FROM sale JOIN item ON code = item_id
+SELECT category, quantity, count(*) FILTER (WHERE quantity = 1), sum(CASE WHEN category = 'c1' THEN quantity ELSE -1 END) FROM sale JOIN item ON code = item_id GROUP BY ROLLUP (1, 2)
+
+-- Joins whose left input is already hashed by the join key
+SELECT k, max(note), sum(n) FROM (SELECT customer_id AS k, count(*) AS n FROM sale GROUP BY 1) c JOIN sale ON id = k GROUP BY 1
+SELECT k, count(note), sum(n) FROM (SELECT nullif(customer_id, 7) AS k, count(*) AS n FROM sale GROUP BY 1) c LEFT JOIN sale ON day_id = k AND quantity = 1 GROUP BY 1
+SELECT day_id, count(*) FROM (SELECT customer_id AS k FROM sale GROUP BY 1) c LEFT JOIN sale ON day_id = k GROUP BY 1
+SELECT k, rank() OVER (PARTITION BY k ORDER BY n) FROM (SELECT id, nullif(customer_id, 7) AS k, sum(id) OVER (PARTITION BY nullif(customer_id, 7) ORDER BY id) AS n FROM sale) c WHERE NOT EXISTS (SELECT FROM sale WHERE day_id = k AND id > c.id)
+SELECT customer_id, count(*), count(b.id) FROM (SELECT customer_id, rank() OVER (PARTITION BY customer_id ORDER BY id) FROM sale) a LEFT JOIN (SELECT id, price * 100 AS cents FROM sale) b ON cents = customer_id AND rank = 1 GROUP BY 1
+
+-- Comparisons of two dictionary-coded columns
+SELECT a.category < b.category, a.category IS DISTINCT FROM b.category, a.brand >= b.category, count(*) FROM sale JOIN item a ON a.id = item_id LEFT JOIN item b ON b.id = day_id - 7100 GROUP BY 1, 2, 3
+SELECT sale.id FROM sale JOIN item a ON a.id = item_id JOIN item b ON b.id = day_id - 7100 AND a.category <> b.category

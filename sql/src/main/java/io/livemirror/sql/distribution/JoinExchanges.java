@@ -52,7 +52,11 @@ record JoinExchanges(Join join, RowDistribution left, RowDistribution right) {
         List<Expression> leftKeys = equalities.stream().map(Comparison::left).toList();
         List<Expression> rightKeys = equalities.stream().map(Comparison::right).toList();
         List<List<Expression>> shardKeys = findShardKeys();
-        boolean mayReplicate = join.type().canReplicateRight() && !isOnShardKey();
+        // Left rows that are hashed by these keys stay on their nodes, so replicating the right rows would save
+        // nothing.
+        boolean isLeftHashed = left.nodeKeys().shardKeys().isEmpty()
+                && left.nodeKeys().partitionKeys().contains(leftKeys);
+        boolean mayReplicate = join.type().canReplicateRight() && !isOnShardKey() && !isLeftHashed;
         // A swapped join can replicate its left rows, so it is only allowed where no partitioning is promised.
         LogicalNode plan = LogicalNode.of(
                 join,
@@ -67,6 +71,7 @@ record JoinExchanges(Join join, RowDistribution left, RowDistribution right) {
         List<List<Expression>> partitionKeys = switch (join.type()) {
             case INNER -> List.of(leftKeys, rightKeys);
             case SEMI -> List.of(leftKeys);
+            case LEFT, ANTI -> isOnShardKey() ? List.of() : List.of(leftKeys);
             case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> List.of(rightKeys);
             default -> List.of();
         };

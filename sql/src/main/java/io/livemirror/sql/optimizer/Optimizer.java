@@ -36,6 +36,7 @@ public final class Optimizer {
         EagerAggregation aggregation = new EagerAggregation(allocator, estimator, costs);
         plan = new JoinReorderer(estimator, costs)
                 .reorderJoins(sourceCount == 1 ? plan : aggregation.deduplicateSubqueries(plan));
+        plan = new PivotRewriter(allocator, estimator).rewritePlan(plan);
         plan = new GroupKeyReducer(sourceCount == 1).reduceKeys(aggregation.pushAggregates(plan));
         plan = new BuildSidePushdown(allocator, estimator).pushExpressions(plan);
         plan = GroupTopNPushdown.pushLimits(new UuidKeyRewriter(allocator).rewritePlan(plan));

@@ -98,7 +98,10 @@ public final class SampleAttachment {
             List<Assignment> assignments = new ArrayList<>();
             switch (operator) {
                 case Filter _, Join _, GroupingSets _ -> pending.addAll(OperatorRewriter.getExpressions(operator));
-                case Aggregate aggregate -> pending.addAll(Assignment.getValues(aggregate.keys()));
+                case Aggregate aggregate -> {
+                    pending.addAll(Assignment.getValues(aggregate.keys()));
+                    pending.addAll(PivotRewriter.listConditions(aggregate));
+                }
                 case Compute compute -> assignments.addAll(compute.assignments());
                 case SetOperation operation
                 when operation.kind() != SetOperator.UNION ->
