@@ -29,6 +29,7 @@ final class ExchangeLink {
     private long announcedBytes;
     private int tickCount;
     private int lastMessageTick;
+    private boolean hasRefusedCredit;
 
     ExchangeLink(Transport transport, long stageId, int nodeId, int windowBytes) {
         this.transport = transport;
@@ -42,7 +43,15 @@ final class ExchangeLink {
     }
 
     synchronized boolean hasCredit() {
+        hasRefusedCredit |= sentBytes >= allowedBytes;
         return sentBytes < allowedBytes;
+    }
+
+    /** Returns true, once, if there is credit again after {@link #hasCredit} has returned false. */
+    synchronized boolean takeCreditSignal() {
+        boolean isDue = hasRefusedCredit && sentBytes < allowedBytes;
+        hasRefusedCredit &= !isDue;
+        return isDue;
     }
 
     /** A peer that has finished is silent too, so this is a failure only for a thread that waits for it. */

@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** One node's end of the exchanges of a stage. Any lost message or silent peer fails the fragment. Thread-safe. */
 final class ExchangeSession implements ExchangePeers, AutoCloseable {
     private static final int TOTAL_WINDOW_BYTES = 24 << 20;
-    private static final int MAX_WINDOW_BYTES = 2 << 20;
+    /** A peer's window grows from this size with the threads that fill it, up to a fraction of the query's memory. */
+    private static final int BASE_WINDOW_BYTES = 2 << 20;
+
+    private static final long WINDOW_BYTES_PER_THREAD = 512 << 10;
+    private static final int WINDOW_MEMORY_DIVISOR = 64;
     private static final int SLICE_BYTES = 256 << 10;
 
     private final QueryTask task;
@@ -34,6 +38,7 @@ final class ExchangeSession implements ExchangePeers, AutoCloseable {
     private final Map<BatchKey, ByteBuffer> incompleteBatches = new ConcurrentHashMap<>();
     private final AtomicInteger streamCount = new AtomicInteger();
     private final AtomicInteger sentBatchCount = new AtomicInteger();
+    private final AtomicInteger waitingReceiverCount = new AtomicInteger();
     private volatile @Nullable FragmentFailure failure;
 
     private record BatchKey(int nodeId, int batchNumber) {}
@@ -43,7 +48,11 @@ final class ExchangeSession implements ExchangePeers, AutoCloseable {
         nodeIds = stage.nodeIds();
         localIndex = nodeIds.indexOf(transport.getLocalNodeId());
         inbox = new ExchangeInbox(context);
-        int windowBytes = Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / nodeIds.size());
+        long preferredBytes = Math.min(
+                WINDOW_BYTES_PER_THREAD * context.getParallelism(),
+                context.createReservation().getLimitBytes() / WINDOW_MEMORY_DIVISOR);
+        int windowBytes =
+                (int) Math.min(Math.max(BASE_WINDOW_BYTES, preferredBytes), TOTAL_WINDOW_BYTES / nodeIds.size());
         for (int nodeId : nodeIds) {
             if (nodeId != transport.getLocalNodeId()) {
                 links.put(nodeId, new ExchangeLink(transport, stage.id(), nodeId, windowBytes));
@@ -85,7 +94,14 @@ final class ExchangeSession implements ExchangePeers, AutoCloseable {
         } else if (type == MessageType.EXCHANGE_END) {
             inbox.getQueue(message.getInt()).finishedNodeIds.add(senderNodeId);
         }
-        task.signalWaiters();
+        // A signal wakes every sender that waits for either link, and delays the network thread by a system call for
+        // each.
+        if (link.takeCreditSignal()
+                || failure != null
+                || waitingReceiverCount.get() > 0
+                || inbox.hasUnreservedBatches()) {
+            task.signalWaiters();
+        }
     }
 
     void onTick() {
@@ -169,9 +185,14 @@ final class ExchangeSession implements ExchangePeers, AutoCloseable {
 
         @Override
         public int waitForBatches() {
-            waitForPeers(
-                    () -> queue.batchCount.get() > 0 || queue.finishedNodeIds.size() == links.size(),
-                    link -> !queue.finishedNodeIds.contains(link.getNodeId()));
+            waitingReceiverCount.incrementAndGet();
+            try {
+                waitForPeers(
+                        () -> queue.batchCount.get() > 0 || queue.finishedNodeIds.size() == links.size(),
+                        link -> !queue.finishedNodeIds.contains(link.getNodeId()));
+            } finally {
+                waitingReceiverCount.decrementAndGet();
+            }
             return queue.batchCount.get();
         }
 

@@ -79,6 +79,8 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
             Arrays.fill(values, offset, offset + count, getBase());
         } else if (isDense(selection)) {
             CompressKernels.decodeLongs(this, selection.getWords(), values, offset);
+        } else if (count == rowCount && data.isNative()) {
+            PackedValues.widenLongs(this, values, offset);
         } else {
             PackedValues.gatherLongs(this, selection.getRowIndexes(), 0, count, values, offset);
         }
@@ -92,6 +94,8 @@ public record PackedBlock(MemorySegment data, int rowCount, int width, ColumnSta
             Arrays.fill(target, offset, offset + count, (int) getBase());
         } else if (isDense(selection)) {
             CompressKernels.decodeCodes(this, selection.getWords(), target, offset);
+        } else if (count == rowCount && data.isNative()) {
+            PackedValues.widenCodes(this, target, offset);
         } else {
             PackedValues.gatherInts(this, selection.getRowIndexes(), 0, count, target, offset);
         }

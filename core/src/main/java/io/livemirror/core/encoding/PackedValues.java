@@ -75,6 +75,59 @@ final class PackedValues {
         }
     }
 
+    /** Decodes all rows of a block in native memory, whose width is not 0. The compiler vectorizes these loops. */
+    static void widenLongs(PackedBlock block, long[] target, int targetOffset) {
+        long address = getValueAddress(block);
+        long base = block.getBase();
+        int count = block.rowCount();
+        switch (block.width()) {
+            case 1 -> {
+                for (int index = 0; index < count; index++) {
+                    target[targetOffset + index] = base + NativeMemory.getByte(address + index);
+                }
+            }
+            case 2 -> {
+                for (int index = 0; index < count; index++) {
+                    target[targetOffset + index] = base + NativeMemory.getShort(address + 2L * index);
+                }
+            }
+            case 4 -> {
+                for (int index = 0; index < count; index++) {
+                    target[targetOffset + index] = base + NativeMemory.getInt(address + 4L * index);
+                }
+            }
+            default -> {
+                for (int index = 0; index < count; index++) {
+                    target[targetOffset + index] = base + NativeMemory.getLong(address + 8L * index);
+                }
+            }
+        }
+        Reference.reachabilityFence(block);
+    }
+
+    /** The same for dictionary codes, which have a width of 1 or 2. */
+    static void widenCodes(PackedBlock block, int[] target, int targetOffset) {
+        long address = getValueAddress(block);
+        int base = (int) block.getBase();
+        int count = block.rowCount();
+        if (block.width() == 1) {
+            for (int index = 0; index < count; index++) {
+                target[targetOffset + index] = base + NativeMemory.getByte(address + index);
+            }
+        } else {
+            for (int index = 0; index < count; index++) {
+                target[targetOffset + index] = base + NativeMemory.getShort(address + 2L * index);
+            }
+        }
+        Reference.reachabilityFence(block);
+    }
+
+    private static long getValueAddress(PackedBlock block) {
+        return block.data()
+                .asSlice(block.getValueOffset(), (long) block.rowCount() * block.width())
+                .address();
+    }
+
     /** Reads a difference of {@code bitCount} bits, from the aligned word that has it, which ends within its block. */
     static long loadDifference(long address, int bitCount) {
         return NativeMemory.getLong(address & -Long.BYTES) >>> (address * Byte.SIZE) << -bitCount >> -bitCount;

@@ -23,6 +23,15 @@ final class RangeKernels {
         return new LongRange(minimum, maximum);
     }
 
+    /** Needs only subtractions, which the compiler vectorizes on any processor. {@code maximum - minimum} must be in {@code [0, 2^63)}. */
+    static boolean areWithinBounds(long[] values, int count, long minimum, long maximum) {
+        long signs = 0;
+        for (int index = 0; index < count; index++) {
+            signs |= (values[index] - minimum) | (maximum - values[index]);
+        }
+        return signs >= 0;
+    }
+
     /** A new extremum is rare, so the branches are predicted. */
     static LongRange findRangeByBranches(long[] values, int count) {
         long minimum = Long.MAX_VALUE;

@@ -42,6 +42,7 @@ class LargeAggregationTest {
             SELECT session_id, kind, count(*), min(page), max(score) FROM visit GROUP BY 1, 2
             SELECT order_id, sum(amount), min(visited_at), count(score) FROM visit GROUP BY 1
             SELECT amount, count(*) FROM visit GROUP BY 1
+            SELECT id * 7919 % 12007, sum(order_id), sum(id * 6e12::bigint), avg(nullif(id % 3, 0)) FROM visit GROUP BY 1
             SELECT extract(doy FROM visited_at::date + customer_id), floor(amount / 0.7), ceil(amount / 3), trunc(amount / 8) FROM visit WHERE id % 4 = 0
             SELECT id, row_number() OVER (PARTITION BY session_id, kind ORDER BY id) FROM visit
             SELECT kind, count(DISTINCT session_id) FROM visit GROUP BY 1

@@ -291,6 +291,8 @@ final class ExactSumAccumulator implements Accumulator {
         if (!hasOnlyLongSums() || !(arguments[0] instanceof LongVector longs) || !acceptScale(longs, rowCount)) {
             return false;
         }
+        // The values of a merged state can cancel out, so removing one can increase a sum.
+        boolean _ = reserveMagnitude(longs.values(), rowCount);
         boolean[] nulls = longs.nulls();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long presence = nulls == null ? 1 : NullFlags.countPresent(nulls, rowIndex);
@@ -383,16 +385,28 @@ final class ExactSumAccumulator implements Accumulator {
 
     @Override
     public void mergeStates(int[] groupIds, ColumnVector[] states, int rowCount) {
-        remainingMagnitude = 0;
         long[] counts = ((LongVector) states[1]).values();
         if (!(states[0] instanceof LongVector sums) || !acceptScale(sums, rowCount)) {
             addMixedValues(groupIds, states[0], counts, rowCount);
+            return;
+        }
+        if (reserveMagnitude(sums.values(), rowCount)) {
+            mergeSmallSums(cells, groupIds, sums.values(), counts, rowCount);
             return;
         }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (counts[rowIndex] > 0) {
                 addLong(groupIds[rowIndex], sums.values()[rowIndex], counts[rowIndex], true);
             }
+        }
+    }
+
+    private static void mergeSmallSums(long[] cells, int[] groupIds, long[] sums, long[] counts, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int offset = 2 * groupIds[rowIndex];
+            long presenceMask = -counts[rowIndex] >> 63;
+            cells[offset] += sums[rowIndex] & presenceMask;
+            cells[offset + 1] += counts[rowIndex] & presenceMask;
         }
     }
 

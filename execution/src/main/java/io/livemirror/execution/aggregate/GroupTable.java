@@ -212,7 +212,10 @@ final class GroupTable {
         boolean isCovered = ranges != null;
         double slotCount = 1;
         for (int index = 0; index < columns.length; index++) {
-            KeyRange batchRange = columns[index].findRange(inputs[index], rowCount);
+            long[] longs = inputs[index].longs();
+            KeyRange batchRange = ranges != null && longs != null && ranges[index].containsKeys(longs, rowCount)
+                    ? ranges[index]
+                    : columns[index].findRange(inputs[index], rowCount);
             if (ranges == null) {
                 required[index] = batchRange.merge(columns[index].findGroupRange(groupCount));
             } else {

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.operator.BatchSink;
@@ -24,6 +25,10 @@ final class HashAggregation implements BlockingOperator {
     private static final int INITIAL_GROUP_LIMIT = 30_000;
 
     private static final int MAX_GROUP_LIMIT = 64 * INITIAL_GROUP_LIMIT;
+    /** A table of this many groups is compact if its keys are longs. */
+    private static final int MAX_COMPACT_GROUP_COUNT = 200_000;
+    /** With this many repeated keys, the sample has seen most groups. */
+    private static final double MIN_COMPACT_REPEATED_FRACTION = 0.6;
     /** A table that removes a smaller fraction of the rows is not worth its cost, although they would cross the network. */
     private static final double MIN_PARTIAL_REDUCTION = 0.33;
     /** The same for a table whose output stays on this node. */
@@ -56,6 +61,7 @@ final class HashAggregation implements BlockingOperator {
     private final boolean readsStates;
     private final boolean writesStates;
     private final boolean hasMergeableStates;
+    private final boolean hasOnlyLongKeys;
     private final int maxRowCount;
     private final OperatorContext context;
     private final List<ThreadSink> sinks = new ArrayList<>();
@@ -83,6 +89,7 @@ final class HashAggregation implements BlockingOperator {
         this.writesStates = writesStates;
         this.context = context;
         hasMergeableStates = layout.hasMergeableStates();
+        hasOnlyLongKeys = layout.getKeyTypes().stream().allMatch(type -> type.getPhysicalType() == PhysicalType.LONG);
         maxRowCount = layout.computeMaxRowCount();
         partitionKeys = hasMergeableStates
                 ? KeyColumns.ofAllColumns(layout.getKeyTypes())
@@ -154,6 +161,7 @@ final class HashAggregation implements BlockingOperator {
         private int outputBatchCount;
         private long tableRowCount;
         private boolean bypassesTable;
+        private boolean isMemoryShort;
         private boolean isFinished;
         private int groupLimit = INITIAL_GROUP_LIMIT;
         private @Nullable MemoryReservation reservation;
@@ -203,6 +211,7 @@ final class HashAggregation implements BlockingOperator {
                     && aggregator.getGroupCount() > TRIAL_GROUP_COUNT
                     && reduction < MIN_TRIAL_REDUCTION;
             if (bypassesTable || !tryReserve()) {
+                isMemoryShort |= !bypassesTable;
                 releaseTable();
             } else if (aggregator.getGroupCount() > groupLimit && !tryGrowLimit()) {
                 bypassesTable = reduction < (writesStates ? MIN_PARTIAL_REDUCTION : MIN_REDUCTION);
@@ -222,12 +231,18 @@ final class HashAggregation implements BlockingOperator {
                     && batch.measureBytes() > MIN_RESERVED_BYTES + (long) MAX_PREMERGED_STATE_BYTES * batch.rowCount();
         }
 
-        /** A table of all groups pays off once this thread alone has output each of them three times, on average. */
+        /**
+         * A table of all groups pays off once this thread alone has output each of them three times, on average. A compact one costs
+         * little if it removes no row, so it is used as soon as the keys of all threads repeat.
+         */
         private boolean tryGrowLimit() {
             long groupCount = sample.estimateDistinctCount();
+            boolean isCompact = hasOnlyLongKeys
+                    && groupCount <= MAX_COMPACT_GROUP_COUNT
+                    && sample.estimateRepeatedFraction() > MIN_COMPACT_REPEATED_FRACTION;
             boolean grows = (bypassesTable || (groupCount > groupLimit / 2 && groupLimit < MAX_GROUP_LIMIT))
                     && groupCount < MAX_GROUP_LIMIT
-                    && outputRowCount > 3 * groupCount;
+                    && outputRowCount > (isCompact && !isMemoryShort ? groupCount / 4 : 3 * groupCount);
             groupLimit = grows ? Math.clamp(2 * groupCount, groupLimit, MAX_GROUP_LIMIT) : groupLimit;
             return grows;
         }

@@ -13,6 +13,10 @@ record KeyRange(long minimum, long maximum) {
         return minimum <= other.minimum && other.maximum <= maximum;
     }
 
+    boolean containsKeys(long[] keys, int count) {
+        return new LongRange(minimum, maximum).containsValues(keys, count);
+    }
+
     KeyRange merge(KeyRange other) {
         return new KeyRange(Math.min(minimum, other.minimum), Math.max(maximum, other.maximum));
     }

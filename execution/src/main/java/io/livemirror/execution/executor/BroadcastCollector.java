@@ -52,6 +52,7 @@ final class BroadcastCollector {
     Map<Integer, RowBuffer> collectInputs(List<Broadcast> broadcasts) {
         Map<Integer, RowBuffer> rows = Collections.synchronizedMap(new TreeMap<>());
         // Each input waits for at least one round trip to the other nodes.
+        broadcasts.forEach(broadcast -> run.context().expectRows(broadcast.probeRowCount()));
         run.context()
                 .runInParallel(
                         broadcasts.size(),

@@ -9,6 +9,7 @@ import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.Expression.Comparison;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares two vectors through their order keys. The loops over longs have no branches, so they are vectorized. */
 final class ComparisonEvaluator implements Evaluator {
+    private static final int MIN_ROWS_PER_PAIR = 4;
+
     private final ComparisonOperator operator;
     private final DataType leftType;
     private final DataType rightType;
@@ -99,6 +102,11 @@ final class ComparisonEvaluator implements Evaluator {
     }
 
     private long[] compareKeys(ColumnVector left, ColumnVector right, boolean @Nullable [] nulls, int rowCount) {
+        if (left instanceof DictionaryVector leftCodes
+                && right instanceof DictionaryVector rightCodes
+                && (long) leftCodes.dictionarySize() * rightCodes.dictionarySize() <= rowCount / MIN_ROWS_PER_PAIR) {
+            return compareCodes(leftCodes, rightCodes, nulls, rowCount);
+        }
         if (!(left instanceof LongVector leftLongs)) {
             return compareBytes(Vectors.toBytes(left, rowCount), Vectors.toBytes(right, rowCount), nulls, rowCount);
         }
@@ -112,6 +120,33 @@ final class ComparisonEvaluator implements Evaluator {
             case GREATER -> testLess(rightValues, leftValues, 0, rowCount);
             case LESS_OR_EQUAL -> testLess(rightValues, leftValues, 1, rowCount);
         };
+    }
+
+    /** Compares each pair of dictionary entries once. */
+    private long[] compareCodes(
+            DictionaryVector left, DictionaryVector right, boolean @Nullable [] nulls, int rowCount) {
+        int rightSize = right.dictionarySize();
+        int pairCount = left.dictionarySize() * rightSize;
+        int[] leftEntries = new int[pairCount];
+        int[] rightEntries = new int[pairCount];
+        for (int pair = 0; pair < pairCount; pair++) {
+            leftEntries[pair] = pair / rightSize;
+            rightEntries[pair] = pair % rightSize;
+        }
+        long[] pairResults = compareBytes(
+                left.dictionary().select(leftEntries, pairCount),
+                right.dictionary().select(rightEntries, pairCount),
+                null,
+                pairCount);
+        int[] leftCodes = left.codes();
+        int[] rightCodes = right.codes();
+        long[] results = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (nulls == null || !nulls[rowIndex]) {
+                results[rowIndex] = pairResults[leftCodes[rowIndex] * rightSize + rightCodes[rowIndex]];
+            }
+        }
+        return results;
     }
 
     private static long[] testDifferent(long[] first, long[] second, long negation, int rowCount) {

@@ -102,8 +102,16 @@ record PackedColumn(
         return (byteCount + Long.BYTES - 1) & -Long.BYTES;
     }
 
-    /** Writes what {@link #measureRows} has measured at {@code offset} of an array, or at that address if {@code array} is null. */
-    void writeRows(ColumnVector vector, int[] rows, int start, int end, byte @Nullable [] array, long offset) {
+    /** Writes what {@link #measureRows} has measured at {@code offset} of an array, or at that address if {@code array} is null.
+     * {@code packedLongs} is the result of {@link #packLongs}, if the column has longs. */
+    void writeRows(
+            ColumnVector vector,
+            byte[] packedLongs,
+            int[] rows,
+            int start,
+            int end,
+            byte @Nullable [] array,
+            long offset) {
         int count = end - start;
         boolean[] nulls = vector.nulls();
         long nullsOffset = offset + getNullsOffset(count);
@@ -112,7 +120,9 @@ record PackedColumn(
                     array, nullsOffset + index, (byte) (1 - NullFlags.countPresent(nulls, rows[start + index])));
         }
         switch (vector) {
-            case LongVector longs -> writeLongs(longs.values(), rows, start, count, array, offset);
+            case LongVector _ ->
+                UnsafeApi.copyMemory(
+                        packedLongs, BYTES_OFFSET + (long) start * width, array, offset, (long) count * width);
             case DictionaryVector coded -> writeCodes(coded.codes(), rows, start, count, array, offset);
             case BytesVector strings -> writeStrings(strings, rows, start, count, array, offset);
         }
@@ -125,33 +135,37 @@ record PackedColumn(
         }
     }
 
-    private void writeLongs(long[] values, int[] rows, int start, int count, byte @Nullable [] array, long offset) {
+    /** Returns the stored form of the first {@code count} of {@code rows}, in {@code buffer} if that is long enough. */
+    byte[] packLongs(long[] values, int[] rows, int count, byte[] buffer) {
+        int length = Math.multiplyExact(count, width);
+        byte[] array = buffer.length >= length ? buffer : new byte[length + length / 8];
         long base = minimum;
         switch (width) {
             case Byte.BYTES -> {
                 for (int index = 0; index < count; index++) {
-                    UnsafeApi.putByte(array, offset + index, (byte) (values[rows[start + index]] - base));
+                    UnsafeApi.putByte(array, BYTES_OFFSET + index, (byte) (values[rows[index]] - base));
                 }
             }
             case Short.BYTES -> {
                 for (int index = 0; index < count; index++) {
                     UnsafeApi.putShort(
-                            array, offset + (long) index * Short.BYTES, (short) (values[rows[start + index]] - base));
+                            array, BYTES_OFFSET + (long) index * Short.BYTES, (short) (values[rows[index]] - base));
                 }
             }
             case Integer.BYTES -> {
                 for (int index = 0; index < count; index++) {
                     UnsafeApi.putInt(
-                            array, offset + (long) index * Integer.BYTES, (int) (values[rows[start + index]] - base));
+                            array, BYTES_OFFSET + (long) index * Integer.BYTES, (int) (values[rows[index]] - base));
                 }
             }
             case Long.BYTES -> {
                 for (int index = 0; index < count; index++) {
-                    UnsafeApi.putLong(array, offset + (long) index * Long.BYTES, values[rows[start + index]] - base);
+                    UnsafeApi.putLong(array, BYTES_OFFSET + (long) index * Long.BYTES, values[rows[index]] - base);
                 }
             }
             default -> {}
         }
+        return array;
     }
 
     private void writeStrings(

@@ -5,6 +5,7 @@ import io.livemirror.core.batch.TransferBuffer;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.LongVector;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -21,11 +22,26 @@ public final class RowPacker {
     private final int[] permutation;
     private final PackedColumn[] columns;
 
+    /** The packed values of each column of longs, in the order of the permutation. */
+    private final byte[][] packedLongs;
+
     public RowPacker(Batch rows, int[] permutation) {
+        this(rows, permutation, new byte[rows.columns().length][0]);
+    }
+
+    /** {@code buffers} has an array for each column. The packer replaces those that are too short, and a later packer can reuse them. */
+    public RowPacker(Batch rows, int[] permutation, byte[][] buffers) {
         this.permutation = permutation;
         vectors = rows.columns();
         columns = new PackedColumn[vectors.length];
-        Arrays.setAll(columns, index -> PackedColumn.of(vectors[index], rows.rowCount()));
+        packedLongs = buffers;
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = PackedColumn.of(vectors[index], rows.rowCount());
+            // The search for the column's range has just loaded it into the cache, which does not hold all columns.
+            if (vectors[index] instanceof LongVector longs) {
+                buffers[index] = columns[index].packLongs(longs.values(), permutation, rows.rowCount(), buffers[index]);
+            }
+        }
     }
 
     /** Copies the rows of the permutation from {@code start} to before {@code end}, or returns null if memory is short. */
@@ -85,7 +101,8 @@ public final class RowPacker {
 
     private void writeColumns(int start, int end, long[] offsets, byte @Nullable [] array, long base) {
         for (int index = 0; index < columns.length; index++) {
-            columns[index].writeRows(vectors[index], permutation, start, end, array, base + offsets[index]);
+            columns[index].writeRows(
+                    vectors[index], packedLongs[index], permutation, start, end, array, base + offsets[index]);
         }
     }
 }

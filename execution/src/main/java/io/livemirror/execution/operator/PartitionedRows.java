@@ -294,6 +294,7 @@ public final class PartitionedRows implements AutoCloseable {
         private int[] permutation = {};
         private long[] hashBuffer = {};
         private ByteBuffer message = ByteBuffer.allocate(0);
+        private final byte[][] packBuffers = new byte[types.size()][0];
         private long byteCount;
 
         @Override
@@ -346,13 +347,14 @@ public final class PartitionedRows implements AutoCloseable {
             builder = new TransferBuffer(types);
             partitionIndexes = new int[0];
             permutation = partitionIndexes;
+            Arrays.fill(packBuffers, new byte[0]);
             message = ByteBuffer.allocate(0);
         }
 
         private void flushBlock() {
             int[] allStarts = sortRows();
             Batch rows = builder.build();
-            RowPacker packer = new RowPacker(rows, permutation);
+            RowPacker packer = new RowPacker(rows, permutation, packBuffers);
             int localIndex = network == null ? 0 : network.getLocalIndex();
             for (int step = 1; step <= nodeCount; step++) {
                 int nodeIndex = (localIndex + step) % nodeCount;

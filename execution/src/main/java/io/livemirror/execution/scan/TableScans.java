@@ -158,10 +158,9 @@ public final class TableScans implements MorselSource {
                 totalRowCount += view.getRowCount() - view.getIndexedRowCount();
             }
         }
-        context.expectRows(keys != null || isOrderedByThreshold() ? 0 : totalRowCount);
-        long blockCount = totalRowCount / EncodedColumn.BLOCK_ROW_COUNT / MORSELS_PER_THREAD / context.getParallelism();
-        int morselRowCount =
-                Math.clamp(blockCount, MIN_MORSEL_BLOCK_COUNT, MAX_MORSEL_BLOCK_COUNT) * EncodedColumn.BLOCK_ROW_COUNT;
+        boolean readsFewRows = keys != null || isOrderedByThreshold();
+        context.expectRows(readsFewRows ? 0 : totalRowCount);
+        long remainingRowCount = totalRowCount;
         for (Morsel rowGroup : rowGroups) {
             int start = morsels.size();
             int indexedRowCount = rowGroup.view.getIndexedRowCount() & ~EncodedColumn.BLOCK_MASK;
@@ -169,18 +168,30 @@ public final class TableScans implements MorselSource {
                     row < rowGroup.toRow;
                     row = rowGroup.view.findNextRow(morsels.getLast().toRow)) {
                 int fromRow = row & ~EncodedColumn.BLOCK_MASK;
-                morsels.add(new Morsel(
-                        rowGroup.rowGroupIndex,
-                        rowGroup.source,
-                        rowGroup.view,
-                        fromRow,
-                        Math.min(rowGroup.toRow, Math.max(fromRow, indexedRowCount) + morselRowCount)));
+                int scannedFromRow = Math.max(fromRow, indexedRowCount);
+                int toRow = Math.min(
+                        rowGroup.toRow,
+                        scannedFromRow
+                                + (readsFewRows
+                                        ? MAX_MORSEL_BLOCK_COUNT * EncodedColumn.BLOCK_ROW_COUNT
+                                        : computeMorselRowCount(totalRowCount, remainingRowCount)));
+                morsels.add(new Morsel(rowGroup.rowGroupIndex, rowGroup.source, rowGroup.view, fromRow, toRow));
+                remainingRowCount -= toRow - scannedFromRow;
             }
             if (startsAtNewest) {
                 Collections.reverse(morsels.subList(start, morsels.size()));
             }
         }
         return totalRowCount;
+    }
+
+    /** Morsels shrink in the second half of a scan, so that its threads finish together. */
+    private int computeMorselRowCount(long totalRowCount, long remainingRowCount) {
+        long blockCount = Math.min(totalRowCount, 2 * remainingRowCount)
+                / EncodedColumn.BLOCK_ROW_COUNT
+                / MORSELS_PER_THREAD
+                / context.getParallelism();
+        return Math.clamp(blockCount, MIN_MORSEL_BLOCK_COUNT, MAX_MORSEL_BLOCK_COUNT) * EncodedColumn.BLOCK_ROW_COUNT;
     }
 
     /** Returns whether the key of a top-N follows the row ids, so that its first rows will prune nearly all others. */
