@@ -60,6 +60,9 @@ final class GatewayQuery {
     /** The snapshot of a query that returns rows while it still reads its sources. */
     private volatile @Nullable QuerySnapshot streamedSnapshot;
 
+    /** The snapshot that a replica could no longer pin, if that has ended the query. */
+    private volatile @Nullable QuerySnapshot refusedSnapshot;
+
     /** The gateway's components. */
     record Services(
             QueryNode node,
@@ -96,7 +99,7 @@ final class GatewayQuery {
     }
 
     QueryResult getResult() {
-        return new LeasedResult(result, this::confirmStreamedSnapshot);
+        return new LeasedResult(result, this::confirmStreamedSnapshot, this::restartIfViewWasStale);
     }
 
     void start(Runnable completionListener) {
@@ -218,6 +221,7 @@ final class GatewayQuery {
                     throw e;
                 }
                 if (result.hasOutput() || attempt >= MAX_SNAPSHOT_ATTEMPTS) {
+                    refusedSnapshot = snapshot;
                     throw services.chooser.explainRefusal(sources, timestampMicros, e);
                 }
             } finally {
@@ -252,6 +256,24 @@ final class GatewayQuery {
         }
     }
 
+    /** The client has seen no row yet, so the statement can start again once this node knows a newer snapshot than the refused one. */
+    private LivemirrorException restartIfViewWasStale(LivemirrorException failure) {
+        QuerySnapshot snapshot = refusedSnapshot;
+        try {
+            return snapshot != null
+                            && !(failure instanceof StatementRestartException)
+                            && !request.snapshotOptions().hasAsOfTimestamp()
+                            && !request.snapshotOptions().hasStalenessLimit()
+                            && services.chooser.waitForNewerSnapshot(
+                                    snapshot.getSources(), snapshot.getTimestampMicros())
+                    ? new StatementRestartException(String.valueOf(failure.getMessage()), failure)
+                    : failure;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return failure;
+        }
+    }
+
     /** The wait for a snapshot can be long, so it comes before admission and holds no permit. */
     private long chooseTimestamp(List<SourceDefinition> sources) {
 
@@ -271,7 +293,11 @@ final class GatewayQuery {
                 timestampMicros =
                         services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
             } catch (StatementRestartException restart) {
-                throw new StatementRestartException(String.valueOf(restart.getMessage()), true);
+                throw new StatementRestartException(
+                        String.valueOf(restart.getMessage()),
+                        new LivemirrorException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "a table of the query is incomplete at each snapshot so far, because its source keeps altering it or superseding its generated values"));
             }
         }
         return waitForAdmission()

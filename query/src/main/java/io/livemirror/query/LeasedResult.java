@@ -5,15 +5,22 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.scheduler.QueryUsage;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** A result whose reader runs {@code leaseConfirmation} after the first row exists, and before a client sees it. */
-record LeasedResult(QueryResult rows, Runnable leaseConfirmation) implements QueryResult {
+/** A result whose reader runs {@code leaseConfirmation} after the first row exists, and before a client sees it. A failure
+ * until then passes through {@code failureMapper}. */
+record LeasedResult(QueryResult rows, Runnable leaseConfirmation, UnaryOperator<LivemirrorException> failureMapper)
+        implements QueryResult {
     @Override
     public OptionalLong waitForSnapshot() {
-        OptionalLong timestampMicros = rows.waitForSnapshot();
-        leaseConfirmation.run();
-        return timestampMicros;
+        try {
+            OptionalLong timestampMicros = rows.waitForSnapshot();
+            leaseConfirmation.run();
+            return timestampMicros;
+        } catch (LivemirrorException e) {
+            throw failureMapper.apply(e);
+        }
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 /** Waits until the {@link SnapshotRules} accept a snapshot for a query. Thread-safe. */
 final class SnapshotChooser {
     private static final long CANCELLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long NEWER_SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final QueryNode node;
     private final ClusterWatermarks watermarks;
@@ -81,6 +82,22 @@ final class SnapshotChooser {
             }
             view = waitForAdvance(watermarks, view, remainingNanos, task);
         }
+    }
+
+    /**
+     * Returns whether {@code sources} have a snapshot after {@code refusedMicros} within a second. After a pause of this node, its view is
+     * older than the replicas' horizons until their next reports arrive.
+     */
+    boolean waitForNewerSnapshot(List<SourceDefinition> sources, long refusedMicros) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + NEWER_SNAPSHOT_TIMEOUT_NANOS;
+        WatermarkView view = watermarks.getView();
+        while (!SnapshotRules.hasNewerSnapshot(sources, refusedMicros, view)) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                return false;
+            }
+            view = watermarks.waitForAdvance(view, CANCELLATION_CHECK_NANOS);
+        }
+        return true;
     }
 
     /** Fails if a transaction's existing snapshot does not satisfy {@code options}. */

@@ -2,30 +2,30 @@ package io.livemirror.query;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /** A statement cannot use the snapshot that it began with. It has returned nothing, so its session plans it again. */
 public final class StatementRestartException extends LivemirrorException {
-    private final boolean interruptsMigrationWait;
+    /** What the statement fails with if such restarts continue, or null if this one interrupts no wait. */
+    private final @Nullable LivemirrorException timeoutError;
 
     public StatementRestartException(String message) {
-        this(message, false);
+        this(message, null);
     }
 
-    StatementRestartException(String message, boolean interruptsMigrationWait) {
+    StatementRestartException(String message, @Nullable LivemirrorException timeoutError) {
         super(SqlState.SERIALIZATION_FAILURE, message);
-        this.interruptsMigrationWait = interruptsMigrationWait;
+        this.timeoutError = timeoutError;
     }
 
-    public boolean interruptsMigrationWait() {
-        return interruptsMigrationWait;
+    public boolean interruptsWait() {
+        return timeoutError != null;
     }
 
-    /** Fails if the statement's attempts have together waited too long for a migration. */
-    public void checkMigrationTimeout(long waitedNanos) {
-        if (interruptsMigrationWait && waitedNanos > GatewayQuery.MIGRATION_TIMEOUT_NANOS) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "a table of the query is incomplete at each snapshot so far, because its source keeps altering it or superseding its generated values");
+    /** Fails if the statement's attempts have together waited too long for a migration or for a readable snapshot. */
+    public void checkTimeout(long waitedNanos) {
+        if (timeoutError != null && waitedNanos > GatewayQuery.MIGRATION_TIMEOUT_NANOS) {
+            throw timeoutError;
         }
     }
 }

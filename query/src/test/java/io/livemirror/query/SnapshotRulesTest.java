@@ -10,7 +10,9 @@ import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.Gather;
+import io.livemirror.execution.plan.SortKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -172,6 +174,26 @@ final class SnapshotRulesTest extends QueryTestBase {
             cluster.getStore(nodeId, 2).advanceHorizon(2000);
         }
         assertFails(startQuery(ALL_ROWS), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "\"source_1\" has not caught up");
+    }
+
+    @Test
+    void waitsForReportsIfItsViewIsOlderThanAHorizon() {
+        cluster.insertRows(1000, 10, 0);
+        for (int nodeId : List.of(2, 3)) {
+            cluster.getStore(nodeId, 2).advanceWatermark(2000);
+            cluster.getStore(nodeId, 2).advanceHorizon(2000);
+        }
+        cluster.waitListener = () -> List.of(1, 3).forEach(sourceId -> cluster.advanceWatermark(sourceId, 2000));
+        try (QueryResult refused = startQuery(new PlanNode.Sort(ALL_ROWS, List.of(new SortKey(0, false, false))))) {
+            assertThatThrownBy(refused::waitForSnapshot)
+                    .isInstanceOfSatisfying(
+                            StatementRestartException.class,
+                            restart -> assertThatThrownBy(() -> restart.checkTimeout(Long.MAX_VALUE))
+                                    .hasMessageContaining("has not caught up"));
+        }
+        QueryResult result = startQuery(ALL_ROWS);
+        assertThat(result.waitForSnapshot()).hasValue(2000);
+        assertIdRange(result, 30);
     }
 
     @Test

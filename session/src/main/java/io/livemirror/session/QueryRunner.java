@@ -228,9 +228,10 @@ final class QueryRunner {
                     state.transaction.tables.setSnapshot(earlierTables);
                 }
                 waitStartNanos = isWaiting ? waitStartNanos : System.nanoTime();
-                isWaiting |= exception.interruptsMigrationWait();
-                exception.checkMigrationTimeout(System.nanoTime() - waitStartNanos);
+                isWaiting |= exception.interruptsWait();
+                exception.checkTimeout(System.nanoTime() - waitStartNanos);
                 if (attempt == MAX_ATTEMPT_COUNT) {
+                    exception.checkTimeout(Long.MAX_VALUE);
                     throw exception;
                 }
             }

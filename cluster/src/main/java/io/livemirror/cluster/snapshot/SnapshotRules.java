@@ -114,6 +114,10 @@ public final class SnapshotRules {
         return new Accepted(timestampMicros);
     }
 
+    public static boolean hasNewerSnapshot(List<SourceDefinition> sources, long timestampMicros, WatermarkView view) {
+        return sources.stream().allMatch(source -> getWatermark(source, view) > timestampMicros);
+    }
+
     public static boolean isBehindOthers(
             SourceDefinition source, List<SourceDefinition> sources, long timestampMicros, WatermarkView view) {
         return getWatermark(source, view) <= timestampMicros
