@@ -80,29 +80,32 @@ final class PackedValues {
         long address = getValueAddress(block);
         long base = block.getBase();
         int count = block.rowCount();
-        switch (block.width()) {
-            case 1 -> {
-                for (int index = 0; index < count; index++) {
-                    target[targetOffset + index] = base + NativeMemory.getByte(address + index);
+        try {
+            switch (block.width()) {
+                case 1 -> {
+                    for (int index = 0; index < count; index++) {
+                        target[targetOffset + index] = base + NativeMemory.getByte(address + index);
+                    }
+                }
+                case 2 -> {
+                    for (int index = 0; index < count; index++) {
+                        target[targetOffset + index] = base + NativeMemory.getShort(address + 2L * index);
+                    }
+                }
+                case 4 -> {
+                    for (int index = 0; index < count; index++) {
+                        target[targetOffset + index] = base + NativeMemory.getInt(address + 4L * index);
+                    }
+                }
+                default -> {
+                    for (int index = 0; index < count; index++) {
+                        target[targetOffset + index] = base + NativeMemory.getLong(address + 8L * index);
+                    }
                 }
             }
-            case 2 -> {
-                for (int index = 0; index < count; index++) {
-                    target[targetOffset + index] = base + NativeMemory.getShort(address + 2L * index);
-                }
-            }
-            case 4 -> {
-                for (int index = 0; index < count; index++) {
-                    target[targetOffset + index] = base + NativeMemory.getInt(address + 4L * index);
-                }
-            }
-            default -> {
-                for (int index = 0; index < count; index++) {
-                    target[targetOffset + index] = base + NativeMemory.getLong(address + 8L * index);
-                }
-            }
+        } finally {
+            Reference.reachabilityFence(block);
         }
-        Reference.reachabilityFence(block);
     }
 
     /** The same for dictionary codes, which have a width of 1 or 2. */
@@ -110,16 +113,19 @@ final class PackedValues {
         long address = getValueAddress(block);
         int base = (int) block.getBase();
         int count = block.rowCount();
-        if (block.width() == 1) {
-            for (int index = 0; index < count; index++) {
-                target[targetOffset + index] = base + NativeMemory.getByte(address + index);
+        try {
+            if (block.width() == 1) {
+                for (int index = 0; index < count; index++) {
+                    target[targetOffset + index] = base + NativeMemory.getByte(address + index);
+                }
+            } else {
+                for (int index = 0; index < count; index++) {
+                    target[targetOffset + index] = base + NativeMemory.getShort(address + 2L * index);
+                }
             }
-        } else {
-            for (int index = 0; index < count; index++) {
-                target[targetOffset + index] = base + NativeMemory.getShort(address + 2L * index);
-            }
+        } finally {
+            Reference.reachabilityFence(block);
         }
-        Reference.reachabilityFence(block);
     }
 
     private static long getValueAddress(PackedBlock block) {
