@@ -39,6 +39,7 @@ public final class RaftGroup {
     private boolean leaderKnown;
     private long incarnation;
     private long commitIndex;
+    private long leaderCommitIndex;
     private boolean joined;
     private boolean caughtUp;
     private @Nullable CatchUpProgress catchUp;
@@ -128,6 +129,11 @@ public final class RaftGroup {
     /** Returns the last entry known to be committed. It decreases only when this member discards its log. */
     public long getCommitIndex() {
         return commitIndex;
+    }
+
+    /** Returns the commit index of the leader's last message. A slow follower {@linkplain #isCaughtUp catches up} without reaching it. */
+    public long getLeaderCommitIndex() {
+        return isLeader() ? commitIndex : leaderCommitIndex;
     }
 
     /** Returns whether the commit index includes every entry that was committed before this member started. */
@@ -716,6 +722,7 @@ public final class RaftGroup {
             // Two followers can have committed more than their leader knows.
             confirmedIndex = log.getLastIndex();
         }
+        leaderCommitIndex = append.commitIndex();
         long verifiedCommitIndex = Math.min(append.commitIndex(), followerRole.getVerifiedIndex());
         commitIndex = Math.max(
                 commitIndex, Math.max(verifiedCommitIndex, log.getSnapshot().index()));

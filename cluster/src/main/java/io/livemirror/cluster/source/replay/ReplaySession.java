@@ -72,6 +72,7 @@ public final class ReplaySession {
 
     private @Nullable SourceStore store;
     private @Nullable Exception failure;
+    private long leaderIndexAtFailure;
     private @Nullable String checkpointError;
     private long submittedIndex;
     private SourceState submittedState;
@@ -183,8 +184,13 @@ public final class ReplaySession {
         return applying && appliedIndex >= catchUpIndex ? store : null;
     }
 
+    /** An object that the restore lacks is no failure yet while this log has still to receive entries that may replace its checkpoint. */
     public @Nullable Exception getFailure() {
-        return failure;
+        boolean mayBeSuperseded = failure instanceof NoSuchFileException
+                && store == null
+                && group.getCommitIndex() < Math.min(leaderIndexAtFailure, group.getLeaderCommitIndex())
+                && !hasSupersededCheckpoint();
+        return mayBeSuperseded ? null : failure;
     }
 
     /** Returns the error of a corrupt object that has ended this session or made a table unreadable, or null. */
@@ -197,7 +203,7 @@ public final class ReplaySession {
 
     /** Returns the corrupt or missing objects that have ended this session, or that its store needs. */
     public List<ObjectName> listDamagedObjects() {
-        String key = switch (failure) {
+        String key = switch (getFailure()) {
             case UnreadableFileException error -> error.getFileName();
             case NoSuchFileException error when !hasSupersededCheckpoint() -> error.getFile();
             case null, default -> null;
@@ -454,6 +460,7 @@ public final class ReplaySession {
         @Override
         public void onFailed(Exception cause) {
             failure = cause;
+            leaderIndexAtFailure = group.getLeaderCommitIndex();
             group.markChanged();
         }
     }

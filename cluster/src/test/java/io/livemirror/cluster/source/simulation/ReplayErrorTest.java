@@ -2,6 +2,8 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.storage.object.ObjectName;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,42 @@ class ReplayErrorTest {
             follower.maximumBackgroundNanos = Scheduler.SECOND / 100;
             cluster.waitUntil("node 2 is ready", follower::isReady);
         }
+    }
+
+    @Test
+    void deletedCheckpointOfALogThatIsStillBehindIsNoError() throws IOException {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+            cluster.sendIntervalNanos = 10 * Scheduler.MILLISECOND;
+            cluster.holdsRandomPins = false;
+            int sourceId = cluster.addSender().sourceId;
+            cluster.moveSource(sourceId, List.of(1, 2, 3));
+            cluster.waitUntil("the source has a leader", cluster::isSettled);
+            cluster.scheduler.runFor(5 * Scheduler.SECOND);
+
+            SimulatedNode follower = cluster.getNode(2);
+            follower.kill();
+            cluster.scheduler.runFor(5 * Scheduler.SECOND);
+            follower.addedWriteNanos = 400 * Scheduler.MILLISECOND;
+            follower.start();
+
+            String previousName = findCheckpointName(cluster);
+            for (int step = 0; step < 600; step++) {
+                cluster.scheduler.runFor(Scheduler.SECOND / 20);
+                String name = findCheckpointName(cluster);
+                if (!name.equals(previousName)) {
+                    // The collector would delete it later, which needs a longer backlog.
+                    cluster.objectStore.reliableStore.delete(ObjectName.formatPrefix(sourceId) + previousName);
+                    previousName = name;
+                }
+                assertThat(String.valueOf(cluster.findSourceError(sourceId))).doesNotContain("NoSuchFile");
+            }
+            follower.addedWriteNanos = 0;
+            cluster.waitUntil("node 2 is ready", follower::isReady);
+        }
+    }
+
+    private static String findCheckpointName(SimulatedCluster cluster) {
+        return cluster.getNode(1).process.sourceNode.describeLogs().getFirst().checkpointName();
     }
 
     @Test
