@@ -11,7 +11,7 @@ import sys
 
 from procedures import IS_CONTROL, put_back_copy
 
-from cluster import run_main, wait_until
+from cluster import require, run_main, wait_until
 from fault_cluster import create_fault_cluster, poll_until
 
 EMPTY_ID, CURRENT_IDS = (2, (3,)) if "--lost-disk" in sys.argv else (4, (2, 3))
@@ -49,7 +49,7 @@ def main() -> tuple[bool, str]:
         if IS_CONTROL:
             start_empty_node()
         cluster.wait_for_sql(EMPTY_ID)
-        cluster.run_admin(1, "recover")
+        require(cluster.run_admin(1, "recover", "--from-checkpoint"), "admin recover failed")
         source.restart_sender(1)
         source.start_stream(2, 0.1)
         cluster.require_exact_result(1, 3, EMPTY_ID)
