@@ -1,5 +1,7 @@
 package io.livemirror.storage;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.vector.Batch;
 import java.util.IdentityHashMap;
@@ -69,6 +71,11 @@ public interface SnapshotPin extends AutoCloseable {
     /** Puts the size of each replaced file, write buffer and index run that this pin keeps. Pins that share one use the same key. */
     default void collectRetainedParts(Map<Object, Long> bytesByPart) {}
 
+    /** Returns a value that is equal for pins that keep the same parts. */
+    default Object getRetentionKey() {
+        return this;
+    }
+
     default long getRetainedBytes() {
         return sumRetainedBytes(List.of(this));
     }
@@ -76,7 +83,12 @@ public interface SnapshotPin extends AutoCloseable {
     /** Returns the bytes that closing all of {@code pins} would free. */
     static long sumRetainedBytes(List<SnapshotPin> pins) {
         IdentityHashMap<Object, Long> bytesByPart = new IdentityHashMap<>();
-        pins.forEach(pin -> pin.collectRetainedParts(bytesByPart));
+        Set<Object> retentionKeys = new HashSet<>();
+        for (SnapshotPin pin : pins) {
+            if (retentionKeys.add(pin.getRetentionKey())) {
+                pin.collectRetainedParts(bytesByPart);
+            }
+        }
         return bytesByPart.values().stream().mapToLong(Long::longValue).sum();
     }
 

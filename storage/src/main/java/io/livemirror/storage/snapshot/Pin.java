@@ -181,6 +181,11 @@ public final class Pin extends ReferenceCounted implements SnapshotPin {
         registry.getRetiredParts().collectRetainedParts(getVersionNumber(), tables, bytesByPart);
     }
 
+    @Override
+    public Object getRetentionKey() {
+        return List.of(registry, getVersionNumber(), tables);
+    }
+
     void checkOpen() {
         // Orders the check after the reads that it validates.
         VarHandle.acquireFence();

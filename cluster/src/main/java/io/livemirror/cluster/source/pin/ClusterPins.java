@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.pin;
 
+import java.util.function.ToLongFunction;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SteadyClock;
@@ -264,47 +265,61 @@ public final class ClusterPins implements MessageReceiver {
 
     /** Counts the retained bytes without the lock, which the log thread takes in each cycle. */
     public List<PinStatus> listPins() {
-        return capturePins().stream().map(Supplier::get).toList();
+        Map<Object, Long> bytesByRetentionKey = new HashMap<>();
+        ToLongFunction<SnapshotPin> sizer =
+                pin -> bytesByRetentionKey.computeIfAbsent(pin.getRetentionKey(), _ -> pin.getRetainedBytes());
+        // Hundreds of cursors on dozens of sources would hold the lock for milliseconds.
+        return listReplicaIds().stream()
+                .flatMap(sourceId -> capturePins(sourceId, sizer).stream())
+                .map(Supplier::get)
+                .toList();
+    }
+
+    private synchronized List<Integer> listReplicaIds() {
+        return List.copyOf(replicas.keySet());
     }
 
     /** Returns the bytes that the leases keep on this node. A part that several of them keep counts once. */
     public long sumRetainedBytes() {
         List<SnapshotPin> pins = new ArrayList<>();
-        synchronized (this) {
-            for (ReplicaPins replica : replicas.values()) {
-                for (ReplicaPins.Hold hold : replica.holds.values()) {
-                    if (hold.pin != null) {
-                        pins.add(hold.pin.pin);
-                    }
-                }
-            }
-        }
+        listReplicaIds().forEach(sourceId -> collectHeldPins(sourceId, pins));
         return SnapshotPin.sumRetainedBytes(pins);
     }
 
-    private synchronized List<Supplier<PinStatus>> capturePins() {
+    private synchronized void collectHeldPins(int sourceId, List<SnapshotPin> pins) {
+        ReplicaPins replica = replicas.get(sourceId);
+        if (replica != null) {
+            for (ReplicaPins.Hold hold : replica.holds.values()) {
+                if (hold.pin != null) {
+                    pins.add(hold.pin.pin);
+                }
+            }
+        }
+    }
+
+    private synchronized List<Supplier<PinStatus>> capturePins(int sourceId, ToLongFunction<SnapshotPin> sizer) {
         List<Supplier<PinStatus>> statuses = new ArrayList<>();
+        ReplicaPins replica = replicas.get(sourceId);
+        long nowMicros = clock.getMicros();
         for (int gatewayId : listRunningGatewayIds()) {
             for (SnapshotLease lease : table.getLeases(gatewayId)) {
-                replicas.forEach((sourceId, replica) -> {
-                    ReplicaPins.Hold hold = lease.sourceIds().get(sourceId) && !isRevoked(lease)
-                            ? replica.holds.get(lease.timestampMicros())
-                            : null;
-                    if (hold != null
-                            && (hold.pin != null || (hold.isDurable && hold.refusal != PinResult.Refusal.DISCARDED))) {
-                        ReplicaPins.SharedPin shared = hold.pin;
-                        long startMicros = Math.max(
-                                hold.createdMicros, startMicrosByLeaseId.getOrDefault(lease.id(), clock.getMicros()));
-                        statuses.add(() -> new PinStatus(
-                                gatewayId,
-                                lease.id(),
-                                lease.processId(),
-                                sourceId,
-                                lease.timestampMicros(),
-                                clock.getMicros() - startMicros,
-                                shared == null ? 0 : shared.pin.getRetainedBytes()));
-                    }
-                });
+                ReplicaPins.Hold hold = replica != null && lease.sourceIds().get(sourceId) && !isRevoked(lease)
+                        ? replica.holds.get(lease.timestampMicros())
+                        : null;
+                if (hold != null
+                        && (hold.pin != null || (hold.isDurable && hold.refusal != PinResult.Refusal.DISCARDED))) {
+                    ReplicaPins.SharedPin shared = hold.pin;
+                    long startMicros =
+                            Math.max(hold.createdMicros, startMicrosByLeaseId.getOrDefault(lease.id(), nowMicros));
+                    statuses.add(() -> new PinStatus(
+                            gatewayId,
+                            lease.id(),
+                            lease.processId(),
+                            sourceId,
+                            lease.timestampMicros(),
+                            nowMicros - startMicros,
+                            shared == null ? 0 : sizer.applyAsLong(shared.pin)));
+                }
             }
         }
         return statuses;
