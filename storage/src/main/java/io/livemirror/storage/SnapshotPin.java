@@ -1,12 +1,12 @@
 package io.livemirror.storage;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.vector.Batch;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,7 +11,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The deletions of one row group, as (timestamp, row index) entries. Entries below the horizon are dropped. Those that
- * an older pin still needs are first collapsed into a set without timestamps, one per interval between pins.
+ * an older pin still needs are first collapsed into a set without timestamps, one per interval between pins. Hundreds
+ * of cursors would make millions of tiny sets on a node, so the entries of a nearly empty interval stay in two arrays.
  *
  * <p>The writer publishes the sets before it drops the chunks, and readers take the chunks before the sets, so a reader
  * finds every deletion in at least one of them.
@@ -25,7 +26,12 @@ public final class DeletionChain extends HistoryLog {
 
     private static final RoaringBitmap NO_ROWS = new RoaringBitmap();
 
-    private volatile List<CollapsedSet> collapsedSets = List.of();
+    /** A set takes about as much heap as this many entries. */
+    private static final int MAX_SPARSE_ROW_COUNT = 32;
+
+    private static final TrimmedDeletions NO_DELETIONS = new TrimmedDeletions(List.of(), new long[0], new int[0]);
+
+    private volatile TrimmedDeletions trimmed = NO_DELETIONS;
 
     /** Pins that include those of all sets. For the writer only. */
     private long[] checkedPinTimestamps = {};
@@ -34,6 +40,10 @@ public final class DeletionChain extends HistoryLog {
 
     /** The trimmed deletions that are newer than {@code pinTimestamp} but not than the next pin. Immutable. */
     private record CollapsedSet(long pinTimestamp, RoaringBitmap rowIndexes, int rowCount) {}
+
+    /** The arrays have the entries that are in no set, in ascending order of time. Immutable. */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    private record TrimmedDeletions(List<CollapsedSet> sets, long[] timestamps, int[] rowIndexes) {}
 
     public void appendDeletion(long timestamp, int rowIndex) {
         appendEntry(timestamp, rowIndex);
@@ -46,7 +56,7 @@ public final class DeletionChain extends HistoryLog {
 
     /** Returns whether the chain has neither entries nor collapsed sets. */
     public boolean isEmpty() {
-        return !hasEntries() && collapsedSets.isEmpty();
+        return !hasEntries() && trimmed.sets.isEmpty() && trimmed.rowIndexes.length == 0;
     }
 
     /** Sets the bits of the rows deleted after {@code timestamp}. Bit 0 of {@code words} is row {@code firstRowIndex}. */
@@ -54,7 +64,16 @@ public final class DeletionChain extends HistoryLog {
         try (HistorySnapshot entries = openSnapshot()) {
             entries.setBitsOfNewerEntries(timestamp, firstRowIndex, rowCount, words);
         }
-        for (CollapsedSet set : collapsedSets) {
+        TrimmedDeletions deletions = trimmed;
+        for (int index = deletions.timestamps.length - 1;
+                index >= 0 && deletions.timestamps[index] > timestamp;
+                index--) {
+            int offset = deletions.rowIndexes[index] - firstRowIndex;
+            if (offset >= 0 && offset < rowCount) {
+                words[offset >>> 6] |= 1L << offset;
+            }
+        }
+        for (CollapsedSet set : deletions.sets) {
             if (set.pinTimestamp >= timestamp) {
                 IntConsumer setter = rowIndex -> words[(rowIndex - firstRowIndex) >>> 6] |= 1L << rowIndex;
                 set.rowIndexes.forEachInRange(firstRowIndex, rowCount, setter);
@@ -70,16 +89,17 @@ public final class DeletionChain extends HistoryLog {
      */
     public int trimEntries(long timestamp, long[] pinTimestamps) {
         HistoryChunk[] expired = findExpiredChunks(timestamp, MAX_TRIMMED_CHUNK_COUNT);
-        boolean keepsSets = Arrays.equals(checkedPinTimestamps, pinTimestamps) || hasOnlyPinnedSets(pinTimestamps);
+        boolean keepsSets = Arrays.equals(checkedPinTimestamps, pinTimestamps)
+                || (trimmed.rowIndexes.length == 0 && hasOnlyPinnedSets(pinTimestamps));
         checkedPinTimestamps = pinTimestamps;
         if (expired.length == 0 && keepsSets) {
             return 0;
         }
         try (HistorySnapshot dropped = openChunks(expired)) {
-            collapsedSets = pinTimestamps.length == 0 ? List.of() : collapseEntries(dropped, pinTimestamps, keepsSets);
+            trimmed = pinTimestamps.length == 0 ? NO_DELETIONS : collapseEntries(dropped, pinTimestamps, keepsSets);
         }
-        collapsedRowCount = 0;
-        for (CollapsedSet set : collapsedSets) {
+        collapsedRowCount = trimmed.rowIndexes.length;
+        for (CollapsedSet set : trimmed.sets) {
             collapsedRowCount += set.rowCount;
         }
         if (expired.length > 0) {
@@ -90,7 +110,7 @@ public final class DeletionChain extends HistoryLog {
     }
 
     private boolean hasOnlyPinnedSets(long[] pinTimestamps) {
-        for (CollapsedSet set : collapsedSets) {
+        for (CollapsedSet set : trimmed.sets) {
             if (Arrays.binarySearch(pinTimestamps, set.pinTimestamp) < 0) {
                 return false;
             }
@@ -99,16 +119,24 @@ public final class DeletionChain extends HistoryLog {
     }
 
     /** A released pin's set merges into that of the next older pin, because that pin also undoes those deletions. */
-    private List<CollapsedSet> collapseEntries(HistorySnapshot expired, long[] pinTimestamps, boolean keepsSets) {
-        List<CollapsedSet> oldSets = collapsedSets;
+    private TrimmedDeletions collapseEntries(HistorySnapshot expired, long[] pinTimestamps, boolean keepsSets) {
+        TrimmedDeletions old = trimmed;
+        List<CollapsedSet> oldSets = old.sets;
         // A spilled chunk is read from its file, so all pins share one pass.
         LongArrayList timestamps = new LongArrayList();
         IntArrayList rowIndexes = new IntArrayList();
+        for (int index = 0; !keepsSets && index < old.timestamps.length; index++) {
+            if (old.timestamps[index] > pinTimestamps[0]) {
+                timestamps.addLong(old.timestamps[index]);
+                rowIndexes.addInt(old.rowIndexes[index]);
+            }
+        }
         expired.forEachEntry(pinTimestamps[0], Long.MAX_VALUE, (timestamp, rowIndex) -> {
             timestamps.addLong(timestamp);
             rowIndexes.addInt((int) rowIndex);
         });
         int[] expiredRows = rowIndexes.toIntArray();
+        IntArrayList sparseIndexes = new IntArrayList();
         int entryIndex = 0;
         int pinIndex = 0;
         int setIndex = 0;
@@ -131,6 +159,13 @@ public final class DeletionChain extends HistoryLog {
             while (entryIndex < expiredRows.length && timestamps.getLong(entryIndex) <= nextTimestamp) {
                 entryIndex++;
             }
+            boolean hasSet = setIndex < oldSets.size() && oldSets.get(setIndex).pinTimestamp < nextTimestamp;
+            if (!hasSet && nextTimestamp != Long.MAX_VALUE && entryIndex - firstEntryIndex <= MAX_SPARSE_ROW_COUNT) {
+                for (int index = firstEntryIndex; index < entryIndex; index++) {
+                    sparseIndexes.addInt(index);
+                }
+                continue;
+            }
             RoaringBitmap merged = entryIndex == firstEntryIndex
                     ? NO_ROWS
                     : createRowSet(Arrays.copyOfRange(expiredRows, firstEntryIndex, entryIndex));
@@ -144,7 +179,18 @@ public final class DeletionChain extends HistoryLog {
                 sets.add(new CollapsedSet(pinTimestamp, merged, merged.getCardinality()));
             }
         }
-        return List.copyOf(sets);
+        TrimmedDeletions kept = keepsSets ? old : NO_DELETIONS;
+        if (sparseIndexes.isEmpty()) {
+            return new TrimmedDeletions(List.copyOf(sets), kept.timestamps, kept.rowIndexes);
+        }
+        int keptCount = kept.timestamps.length;
+        long[] sparseTimestamps = Arrays.copyOf(kept.timestamps, keptCount + sparseIndexes.size());
+        int[] sparseRows = Arrays.copyOf(kept.rowIndexes, sparseTimestamps.length);
+        for (int index = 0; index < sparseIndexes.size(); index++) {
+            sparseTimestamps[keptCount + index] = timestamps.getLong(sparseIndexes.getInt(index));
+            sparseRows[keptCount + index] = expiredRows[sparseIndexes.getInt(index)];
+        }
+        return new TrimmedDeletions(List.copyOf(sets), sparseTimestamps, sparseRows);
     }
 
     private static RoaringBitmap createRowSet(int[] rowIndexes) {

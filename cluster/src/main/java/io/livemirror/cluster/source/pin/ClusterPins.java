@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.pin;
 
-import java.util.function.ToLongFunction;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SteadyClock;
@@ -33,6 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
