@@ -8,7 +8,8 @@
 | A partitioned table added a round trip per heartbeat (H380). | Its queries share the checksum's round trip. | A second connection would lose their order. |
 | `pg_walfile_name` may be missing on hosted servers. | `IDENTIFY_SYSTEM`, and only if several primaries answer | `pg_control_checkpoint` has the old timeline until a checkpoint. |
 
-Two heartbeats a second are still written, because a copy of the cluster recognizes a slot in use by its advance. A shutdown within about 10 ms of one leaves it unconfirmed.
+A shutdown within about 10 ms of a written heartbeat leaves it unconfirmed. At first two a second were written, because a copy of the cluster recognizes a slot in use by its advance,
+and M3's script failed so on a busy machine. Now the copy writes WAL itself while it watches the slot, so an idle server gets a heartbeat only after its own records, about every 15 s.
 With `synchronized_standby_slots`, all are written: a former primary then cannot send them, and so does not look fresh.
 
 At a round trip of 12 ms on a busy machine, the partitioned table's median lag was 38 and 42 ms, and the control's 41 ms. It had been 50 ms.

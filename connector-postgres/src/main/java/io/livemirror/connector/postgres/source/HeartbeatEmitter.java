@@ -6,7 +6,6 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +18,6 @@ public final class HeartbeatEmitter {
 
     /** The first round trips of a connection are slow, which would look like skew. */
     private static final int INITIAL_SAMPLE_COUNT = 4;
-
-    /** A copy of the cluster recognizes a slot that is in use by its advance within a second; see {@link ReplicationSlot}. */
-    private static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** The stream has applied the WAL up to {@code lsn}, and the DDL that {@code snapshotText} includes. */
     public record StreamState(long lsn, String snapshotText) {}
@@ -41,7 +37,6 @@ public final class HeartbeatEmitter {
     private final SourceConnection connection;
     private final ServerClock clock;
     private final long intervalNanos;
-    private long writtenNanos = System.nanoTime();
 
     public HeartbeatEmitter(SourceConnection connection, ReplicationSlot slot, long intervalNanos, ServerClock clock)
             throws SQLException {
@@ -92,15 +87,13 @@ public final class HeartbeatEmitter {
     /** Runs for at least {@code durationNanos}, and returns when the next heartbeat is due. */
     public void emitHeartbeats(long durationNanos, IdleStream stream) throws SQLException {
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < durationNanos; ) {
-            StreamState state = System.nanoTime() - writtenNanos < MAX_WRITE_INTERVAL_NANOS ? stream.findState() : null;
+            StreamState state = stream.findState();
             Sample sample = sampleClock(
                     state == null
                             ? "EXECUTE heartbeat ('0/0', '')"
                             : "EXECUTE heartbeat ('" + ReplicationSlot.formatLsn(state.lsn) + "', '"
                                     + state.snapshotText + "')");
-            if (sample.isWritten) {
-                writtenNanos = System.nanoTime();
-            } else if (state != null) {
+            if (!sample.isWritten && state != null) {
                 stream.recordIdleTime(state, checkTimestamp(sample.micros));
             }
             // The snapshot is the oldest heartbeat of all sources, so they all write theirs at the same times.
