@@ -15,6 +15,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A <i>fence</i> is the server's clock, and the end of its binary log after that reading. A commit takes its timestamp under the log's
@@ -23,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class FenceQueue {
     static final long NO_FENCE = Long.MIN_VALUE;
     private static final long POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long ROLE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private record Fence(long number, long micros, long position) {}
@@ -32,6 +35,7 @@ final class FenceQueue {
     private final Semaphore requests = new Semaphore(0);
     private final AtomicLong startedCount = new AtomicLong();
     private volatile long passedNumber;
+    private volatile @Nullable Thread streamThread;
 
     /** The stream's last position between two transactions, or 0 before its first. */
     private volatile long streamPosition;
@@ -68,6 +72,8 @@ final class FenceQueue {
             fences.add(fence);
             if (isReached(fence)) {
                 publisher.run();
+            } else {
+                LockSupport.unpark(streamThread);
             }
             if (sentNanos - checkedNanos > ROLE_CHECK_NANOS) {
                 MysqlServer.requirePrimary(connection);
@@ -79,6 +85,17 @@ final class FenceQueue {
                     intervalMicros - Clock.SYSTEM.getWallMicros() % intervalMicros, TimeUnit.MICROSECONDS)) {
                 requests.drainPermits();
             }
+        }
+    }
+
+    /**
+     * Pauses the stream until a fence is ahead of it, or briefly. Only a fence makes its changes visible, so it then reads them at once
+     * instead of waking for each transaction (journal/decisions/mysql-connector.md).
+     */
+    void waitForFence() {
+        streamThread = Thread.currentThread();
+        if (fences.isEmpty()) {
+            LockSupport.parkNanos(MAX_PAUSE_NANOS);
         }
     }
 

@@ -57,6 +57,9 @@ final class MysqlStream implements LoadingStream {
         while (true) {
             int type = binlog.readEvent();
             tables.runLocked(scope, () -> applyEvents(type));
+            if (!binlog.hasBufferedBytes()) {
+                fences.waitForFence();
+            }
         }
     }
 
