@@ -188,7 +188,7 @@ final class ArithmeticOperators {
             results = results != null
                     ? results
                     : LongArithmetic.multiply(left.values(), right.values(), rowCount, maxBits + 1);
-            exactOperator = Math::multiplyExact;
+            exactOperator = ArithmeticOperators::multiplyExactly;
         } else {
             long leftFactor = Numeric.getPowerOfTen(scale - left.scale());
             long rightFactor = Numeric.getPowerOfTen(scale - right.scale());
@@ -203,7 +203,7 @@ final class ArithmeticOperators {
                             maxBits);
             LongBinaryOperator sum = operator == '+' ? Math::addExact : Math::subtractExact;
             exactOperator = (leftValue, rightValue) -> sum.applyAsLong(
-                    Math.multiplyExact(leftValue, leftFactor), Math.multiplyExact(rightValue, rightFactor));
+                    multiplyExactly(leftValue, leftFactor), multiplyExactly(rightValue, rightFactor));
         }
         if (results != null) {
             return new LongVector(results, RowKernels.mergeNulls(left, right, rowCount), scale);
@@ -215,6 +215,22 @@ final class ArithmeticOperators {
                 (leftValue, rightValue) -> check.applyAsLong(
                         exactOperator.applyAsLong(check.applyAsLong(leftValue), check.applyAsLong(rightValue))),
                 scale);
+    }
+
+    /** Like {@link Math#multiplyExact}, without a stack trace, because a numeric's overflow only selects the general kernel. */
+    private static long multiplyExactly(long left, long right) {
+        long product = left * right;
+        if (Math.multiplyHigh(left, right) != product >> (Long.SIZE - 1)) {
+            throw new OverflowException();
+        }
+        return product;
+    }
+
+    private static final class OverflowException extends ArithmeticException {
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
+        }
     }
 
     private static void registerNumericOperator(
