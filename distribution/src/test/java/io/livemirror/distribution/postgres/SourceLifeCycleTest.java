@@ -4,6 +4,9 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.connector.postgres.source.ReplicationSlot;
+import io.livemirror.connector.postgres.source.SourceConnection;
+import io.livemirror.connector.postgres.source.SourceServer;
 import io.livemirror.distribution.fixture.CommandResult;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
@@ -46,6 +49,19 @@ class SourceLifeCycleTest extends MirrorTestBase {
                 .hasMessageContaining("does not exist")
                 .hasMessageNotContaining("secret");
         assertThat(shard.queryRows(COUNT_SLOTS)).containsExactly("0");
+    }
+
+    @Test
+    void copyOfTheClusterCannotDropTheSlotOfAnIdleServer() throws Exception {
+        cluster.execute(shard.formatCreateSource());
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM item")).hasSize(2));
+        String[] nameParts = shard.queryRows("SELECT slot_name FROM pg_replication_slots WHERE database = current_database()")
+                .getFirst()
+                .split("_", -1);
+        ReplicationSlot slot = new ReplicationSlot(nameParts[1], Integer.parseInt(nameParts[2]), 0);
+        try (SourceConnection connection = new SourceServer(shard.formatUrl()).connect(SourceServer.Purpose.CONTROL)) {
+            assertThatThrownBy(() -> slot.dropSlot(connection)).hasMessageContaining("in use by a copy of this cluster");
+        }
     }
 
     @Test

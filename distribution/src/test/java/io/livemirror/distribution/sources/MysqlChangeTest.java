@@ -119,6 +119,34 @@ class MysqlChangeTest extends SourceTestBase {
     }
 
     @Test
+    void statementOfAnotherDatabaseReloadsOnlyIfItReachesTheTables() throws Exception {
+        shard.execute("""
+                CREATE DATABASE remote; USE remote; CREATE TABLE plain (id int); CREATE TABLE triggered (id int);
+                CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int, FOREIGN KEY (id) REFERENCES parent (id));
+                CREATE VIEW items AS SELECT * FROM %1$s.item;
+                CREATE TRIGGER on_triggered AFTER INSERT ON triggered FOR EACH ROW DELETE FROM %1$s.item WHERE id = NEW.id;
+                CREATE TRIGGER on_parent AFTER INSERT ON parent FOR EACH ROW DELETE FROM %1$s.item WHERE id = NEW.id""".formatted(shard.name()));
+        shard.execute(
+                "CREATE FUNCTION remote.remove_item(item_id int) RETURNS int DETERMINISTIC BEGIN DELETE FROM %s.item WHERE id = item_id; RETURN 1; END"
+                        .formatted(shard.name()));
+        String settings = "USE remote; SET binlog_format = STATEMENT, time_zone = '+01:00', lc_time_names = 'de_DE'";
+        shard.execute(settings, "INSERT INTO plain VALUES (hour(now()))");
+        assertThat(queryMirror("SELECT id FROM item")).hasSize(ROW_COUNT);
+        assertThat(countChanges(shard)).isLessThan(2 * ROW_COUNT);
+        for (String script : List.of(
+                "INSERT INTO triggered VALUES (1), (-hour(now()))",
+                "INSERT INTO parent VALUES (2)",
+                "DELETE FROM items WHERE id = 3",
+                "DO remove_item(4)",
+                "INSERT INTO plain VALUES (remove_item(5))")) {
+            shard.execute(settings, script);
+            assertThat(queryAfterLoad("SELECT id FROM item"))
+                    .as(script)
+                    .containsExactlyInAnyOrderElementsOf(shard.queryRows("SELECT id FROM item"));
+        }
+    }
+
+    @Test
     void implicitCopyReloadsSessionDependentColumns() throws Exception {
         shard.execute(
                 "ALTER TABLE item ADD due timestamp NULL DEFAULT '2020-01-01', ADD due_hour int AS (hour(due)) STORED");

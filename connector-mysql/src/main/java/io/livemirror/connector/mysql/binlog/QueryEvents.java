@@ -5,6 +5,9 @@ import io.livemirror.connector.mysql.schema.LoggedStatement;
 import io.livemirror.connector.mysql.schema.SqlMode;
 import io.livemirror.connector.mysql.value.CharacterSets;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the events that have a statement's text. */
 public final class QueryEvents {
@@ -13,7 +16,17 @@ public final class QueryEvents {
     private static final int SQL_MODE = 1;
     private static final int AUTO_INCREMENT = 3;
     private static final int CHARACTER_SETS = 4;
+    private static final int TIME_ZONE = 5;
     private static final int CATALOG = 6;
+    private static final int TIME_LOCALE = 7;
+    private static final int DATABASE_COLLATION = 8;
+    private static final int UPDATED_TABLES = 9;
+    private static final int INVOKER = 11;
+    private static final int ACCESSED_DATABASES = 12;
+
+    /** The count of a statement with over 16 databases, or with a table that a foreign key references. */
+    private static final int UNKNOWN_DATABASE_COUNT = 254;
+
     private static final int UTF8_COLLATION_ID = 255;
 
     private QueryEvents() {}
@@ -28,16 +41,24 @@ public final class QueryEvents {
         int variablesEnd = body.position + variablesLength;
         long modeBits = 0;
         int collationId = UTF8_COLLATION_ID;
+        List<String> accessedNames = List.of();
         // The server writes these variables before all others.
         while (body.position < variablesEnd) {
             switch (body.readByte()) {
                 case FLAGS, AUTO_INCREMENT -> body.skipBytes(Integer.BYTES);
+                case TIME_LOCALE, DATABASE_COLLATION -> body.skipBytes(Short.BYTES);
+                case UPDATED_TABLES -> body.skipBytes(Long.BYTES);
                 case SQL_MODE -> modeBits = body.readLittleEndian(Long.BYTES);
-                case CATALOG -> body.skipBytes(body.readByte());
+                case CATALOG, TIME_ZONE -> body.skipBytes(body.readByte());
                 case CHARACTER_SETS -> {
                     collationId = (int) body.readLittleEndian(Short.BYTES);
-                    body.position = variablesEnd;
+                    body.skipBytes(2 * Short.BYTES);
                 }
+                case INVOKER -> {
+                    body.skipBytes(body.readByte());
+                    body.skipBytes(body.readByte());
+                }
+                case ACCESSED_DATABASES -> accessedNames = readDatabaseNames(body);
                 default -> body.position = variablesEnd;
             }
         }
@@ -47,6 +68,23 @@ public final class QueryEvents {
                 .getCharacterSet(collationId)
                 .decoder()
                 .decodeText(body.data, body.position, body.limit - body.position);
-        return new LoggedStatement(databaseName, sql, new SqlMode(modeBits), isThreadSpecific);
+        return new LoggedStatement(databaseName, sql, new SqlMode(modeBits), isThreadSpecific, accessedNames);
+    }
+
+    private static @Nullable List<String> readDatabaseNames(ByteCursor body) {
+        int count = body.readByte();
+        if (count == UNKNOWN_DATABASE_COUNT) {
+            return null;
+        }
+        List<String> names = new ArrayList<>();
+        while (names.size() < count) {
+            int length = 0;
+            while (body.data[body.position + length] != 0) {
+                length++;
+            }
+            names.add(body.readText(length));
+            body.skipBytes(1);
+        }
+        return names;
     }
 }

@@ -1,4 +1,23 @@
 package io.livemirror.connector.mysql.schema;
 
-/** A statement of the binary log. {@code databaseName} is its session's default database, or empty. */
-public record LoggedStatement(String databaseName, String sql, SqlMode mode, boolean mayUseTemporaryTable) {}
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement of the binary log.
+ *
+ * @param databaseName its session's default database, or empty
+ * @param accessedDatabaseNames those whose tables it opens, also through triggers, views and functions, or null if they are unknown
+ */
+public record LoggedStatement(
+        String databaseName,
+        String sql,
+        SqlMode mode,
+        boolean mayUseTemporaryTable,
+        @Nullable List<String> accessedDatabaseNames) {
+    boolean mayAccessDatabase(String name) {
+        return databaseName.equalsIgnoreCase(name)
+                || accessedDatabaseNames == null
+                || accessedDatabaseNames.stream().anyMatch(name::equalsIgnoreCase);
+    }
+}

@@ -1,0 +1,71 @@
+#!/usr/bin/env python3
+"""No record counts the rows of Debezium's snapshot, so a load ends without a row that has not reached its partition yet.
+
+The script writes Debezium's records itself, and withholds the second row of one table. `--control` sends it in time.
+"""
+
+import os
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
+from cluster import encode_json, find_base_port, get_micros, run_main, start_cluster, wait_until
+
+RUN_CLASS = os.environ.get("LIVEMIRROR_TEST_TOOLS", "/var/tmp/livemirror-test-tools") + "/kafka/bin/run-class"
+FIELDS = [{"field": "id", "type": "int32", "parameters": {"__debezium.source.column.type": "INT"}}]
+
+
+def start_class(cleanup: ExitStack, directory: Path, *arguments: str) -> subprocess.Popen:
+    process = subprocess.Popen([RUN_CLASS, "-XX:TieredStopAtLevel=1", *arguments], cwd=directory, text=True, bufsize=1,
+                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    cleanup.callback(process.wait)
+    cleanup.callback(process.kill)
+    return process
+
+
+def start_producer(cleanup: ExitStack, directory: Path, port: int) -> subprocess.Popen:
+    (directory / "broker.properties").write_text(
+        f"process.roles=broker,controller\nnode.id=1\nlog.dirs=kafka\ncontroller.listener.names=CONTROLLER\n"
+        f"controller.quorum.voters=1@127.0.0.1:{port + 1}\nlisteners=PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{port + 1}\n")
+    start_class(cleanup, directory, "kafka.tools.StorageTool", "format", "-t", "A" * 21 + "g", "-c", "broker.properties").communicate()
+    start_class(cleanup, directory, "kafka.Kafka", "broker.properties")
+    return start_class(cleanup, directory, str(Path(__file__).resolve().parent / "ProduceLines.java"), f"127.0.0.1:{port}")
+
+
+def send_record(producer: subprocess.Popen, topic: str, key: dict, schema: dict, payload: dict) -> None:
+    key_text = encode_json({"schema": {"fields": FIELDS}, "payload": key})
+    producer.stdin.write(f"shop.{topic}\t{key_text}\t{encode_json({'schema': schema, 'payload': payload})}\n")
+    producer.stdout.readline()
+
+
+def send_row(producer: subprocess.Popen, table: str, row_id: int, micros: int, transaction_id: str | None = None) -> None:
+    source = {"version": "3.8.0.Final", "connector": "mysql", "name": "shop", "table": table, "ts_us": micros,
+              "snapshot": None if transaction_id else "true"}
+    send_record(producer, f"shop.{table}", {"id": row_id}, {"fields": [{"field": "after", "fields": FIELDS}]},
+                {"after": {"id": row_id}, "source": source, "op": "c" if transaction_id else "r", "ts_ms": micros // 1000,
+                 "transaction": transaction_id and {"id": transaction_id, "total_order": 1}})
+
+
+def main() -> tuple[bool, str]:
+    with start_cluster() as cluster, ExitStack() as cleanup:
+        port = find_base_port()
+        producer = start_producer(cleanup, cluster.temporary_directory, port)
+        snapshot_micros = get_micros()
+        for row_id in (1, 2) if "--control" in sys.argv else (1,):
+            send_row(producer, "item", row_id, snapshot_micros)
+        for number in range(1, 31):
+            time.sleep(0.1)
+            boundary = {"id": f"a-b:{number}", "ts_ms": get_micros() // 1000, "event_count": 1}
+            send_record(producer, "transaction", {}, {}, boundary | {"status": "BEGIN"})
+            send_row(producer, "event", number, get_micros(), boundary["id"])
+            send_record(producer, "transaction", {}, {}, boundary | {"status": "END"})
+        cluster.execute(f"CREATE SOURCE shop FROM KAFKA 'kafka://127.0.0.1:{port}/shop'")
+        wait_until(lambda: cluster.execute("SELECT count(*) FROM item"), "the load has ended")
+        rows = cluster.execute("SELECT id FROM item ORDER BY id").rows
+        return len(rows) == 2, f"expected both rows of the snapshot, got rows={rows}"
+
+
+run_main("late_snapshot_row_is_missing", main)
