@@ -28,6 +28,12 @@ per million changes. The first 10 s, which compile the code, had a p99 of 107 ms
 With a log file of about 250 MB, a killed leader made the snapshot 1,245 ms old (one kill), because the server scanned the file for the GTID set. With a stored
 and verified file position, three kills cost 747, 262 and 280 ms. That position is a separate object, because a write of the state every 16 MiB would stall the stream.
 
+The stream woke for each transaction, although only a fence makes one visible. It now pauses until a fence is ahead of it, for at most 4 ms. At 8,000 changes a second on a busy machine, in one run each,
+its wake-ups fell from 820 to 267 a second, its socket reads from 101 to 47 profile samples, and the whole thread from 276 to 226. The median lag was 8.4 ms before and 9.8 after.
+
+That thread is a twentieth of the nodes' CPU time there. The rest hardly depends on the rate: the log's loop and writes 0.37 cores, the JIT 0.23 after a minute, and the 200 probes a second 0.23.
+A quarter of the probes' samples built the stack trace of an overflow in `extract(epoch FROM ...) * 1000000`; without it, they fell from 921 to 588.
+
 ## Wrong guesses
 
 - A `bigint unsigned` below 2^63 was passed as a long to a `numeric(20,0)`, which is stored as bytes. The test of extreme values found it.

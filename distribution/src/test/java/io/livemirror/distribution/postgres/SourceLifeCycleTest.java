@@ -55,12 +55,14 @@ class SourceLifeCycleTest extends MirrorTestBase {
     void copyOfTheClusterCannotDropTheSlotOfAnIdleServer() throws Exception {
         cluster.execute(shard.formatCreateSource());
         waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM item")).hasSize(2));
-        String[] nameParts = shard.queryRows("SELECT slot_name FROM pg_replication_slots WHERE database = current_database()")
+        String[] nameParts = shard.queryRows(
+                        "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()")
                 .getFirst()
                 .split("_", -1);
         ReplicationSlot slot = new ReplicationSlot(nameParts[1], Integer.parseInt(nameParts[2]), 0);
         try (SourceConnection connection = new SourceServer(shard.formatUrl()).connect(SourceServer.Purpose.CONTROL)) {
-            assertThatThrownBy(() -> slot.dropSlot(connection)).hasMessageContaining("in use by a copy of this cluster");
+            assertThatThrownBy(() -> slot.dropSlot(connection))
+                    .hasMessageContaining("in use by a copy of this cluster");
         }
     }
 

@@ -202,8 +202,8 @@ final class ArithmeticOperators {
                             rowCount,
                             maxBits);
             LongBinaryOperator sum = operator == '+' ? Math::addExact : Math::subtractExact;
-            exactOperator = (leftValue, rightValue) -> sum.applyAsLong(
-                    multiplyExactly(leftValue, leftFactor), multiplyExactly(rightValue, rightFactor));
+            exactOperator = (leftValue, rightValue) ->
+                    sum.applyAsLong(multiplyExactly(leftValue, leftFactor), multiplyExactly(rightValue, rightFactor));
         }
         if (results != null) {
             return new LongVector(results, RowKernels.mergeNulls(left, right, rowCount), scale);

@@ -50,8 +50,7 @@ public final class DdlInterpreter {
             interpreter.interpretStatement();
         } catch (SqlTokens.UnknownSyntaxException _) {
             // This includes DML in statement format, which can reach any table through a trigger, a view or a function.
-            if (statement.mayAccessDatabase(databaseName)
-                    || interpreter.tokens.containsQualifier(databaseName)) {
+            if (statement.mayAccessDatabase(databaseName) || interpreter.tokens.containsQualifier(databaseName)) {
                 schema.tablesByName().keySet().forEach(interpreter::markUnknown);
             }
         }

@@ -162,7 +162,8 @@ public record ReplicationSlot(String ownerId, int sourceId, int generation) {
                 return hasAdvanced;
             }
             // An idle server's follower writes a heartbeat, and so advances the slot, only after other WAL.
-            connection.execute("SELECT pg_logical_emit_message(false, 'livemirror_probe', '') WHERE NOT pg_is_in_recovery()");
+            connection.execute(
+                    "SELECT pg_logical_emit_message(false, 'livemirror_probe', '') WHERE NOT pg_is_in_recovery()");
             LockSupport.parkNanos(POLL_NANOS);
             Status next = findStatus(connection);
             hasAdvanced |= pollCount >= ACTIVITY_POLL_COUNT / 2 && !status.equals(next);
