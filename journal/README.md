@@ -89,6 +89,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A node that is behind must not spill](decisions/spills-while-behind.md)
 - [What staggered pins retain](decisions/pin-retention.md)
 - [Samples, rewrites and warm-up for unseen queries](decisions/samples-and-rewrites.md)
+- [A star schema on 32 cores](decisions/star-schema.md)
 - [Sort](decisions/sort.md)
 - [Proving a PostgreSQL source's history](decisions/source-history.md)
 - [Storing and sending passwords](decisions/source-secrets.md)
