@@ -34,3 +34,45 @@ In the first, `prepare-restart` took 4 to 8 s. The restarted nodes' code was war
 with 44 to 197 s of compiler time. No fixed timer fits that range.
 
 Not measured: the pause of a connector's handover, and replicas that exceed memory.
+
+## Where a full-size restart is late
+
+One run of `rolling-restart --nodes 4 --rate 1800000 --memory 16g` on a quiet 32-core machine, of b90684f5's code, was cut off in the third preparation. It had
+p99 lags of 48 and 56 ms by minute, and 43 refused dashboards of 3,600. Debug logs and each thread's CPU time gave this timeline:
+
+| Phase | Probes over 50 ms, nodes 1 and 2 | Worst (ms) | What ran |
+| --- | --- | --- | --- |
+| `prepare-restart` | 9, 17 | 98 | 36 changes of voters, and 24 restores at up to 8 a node |
+| The JVM's start | 27, 9 | 75 | The move of the heap into huge pages. Another node had a delay of 45 to 50 ms in every stage. |
+| The return of the roles | 56, 86 | 158 | 36 logs and 24 restores at once. The new node used 12 of the 24 shared cores: 3.7 for the compiler, 3.2 for restores and 1.5 for reads and prefetch. |
+
+The guess that the first preparation runs cold code was not confirmed: its p99 was 40 ms here, against 231 ms in the earlier run, despite 287 deoptimizations in its first second.
+
+| Change | Reason |
+| --- | --- |
+| Returning replicas obey the bound on arrivals | The preparation moves as much under that bound, with a fifth of the late probes. |
+| A prefetch has the priority of its replay | It ran at the normal priority for a replica that nothing waited for. |
+| The heap is allocated at a low priority | It uses up to 16 threads. |
+
+**Not built:** pacing the changes of voters further. Each delays its source by a few round trips, and the slowest source decides the lag, so simultaneous ones cost fewer late probes.
+
+## A power loss on one machine
+
+In one run of `kill-all --rate 3500000 --memory 16g` on the same code, dashboards were fresh after 53 s. The JVMs started in 3.4 s, read 608 MiB of log each in 2 s, and had leaders 1 s later.
+The senders' backlog was saved at 4.65 million changes a second, on saturated cores, until about 30 s. Prefetch took up to 5.6 cores and the compilers up to 7.7.
+
+- The lag was then still 19 s, and fell by about a second per second on cores that were partly idle. That fits one large source with a backlog in its log. A leader that only stores the log
+  acknowledges without waiting for replay, and neither replica then had the normal priority for 20 s. Both now have it. The run did not record the leaders, so this cause is a guess.
+- **20 s is out of reach on this machine.** The nodes' shared disk and cores save about 1.2 to 1.9 million changes a second more than arrive, so each second of the outage needs two to three more.
+- A node could count the wait for leaders as a quiet window, and call its code warm. It now needs at least as many running replicas as waiting ones.
+
+## False reports of missing checkpoints
+
+A slow follower counts as caught up before it has the leader's last entries, so it restored checkpoints that had been replaced and deleted. It logged an error and asked for a repair every 500 ms,
+for up to 23 s. It now waits until it has the entries that were committed at the failure (`ReplayErrorTest`).
+
+## The upgrade from 0.4.0
+
+No message or format lacked its gate. Reports have two new flags below feature level 3, which 0.4.0 ignores.
+With one new node and two of 0.4.0, TPC-H and the three analytic suites equal DuckDB through a gateway of each release, and `DifferentialTest` and
+`QueryStructureTest` pass. `OptimizerTest` fails there only where it expects a swap of join inputs, which needs level 3.
