@@ -52,6 +52,9 @@ Searching the index is 5% of a node's CPU time in these runs, and reading the ro
 `bench --sources 6 --rows 12000000 --rate 300000 --no-queries --indexes` at `3g` wrote 4.0 bytes per change to local files, of 90 in all. The builders had 1.9% of a node's CPU
 samples, and replay 19.4%.
 
+With `--rows 6000000 --rate 150000` for 60 s, once each on a loaded machine, a change took 19.64 CPU microseconds and 94.8 disk bytes with the indexes, and 19.70 and 87.3 without.
+The builders used 0.05 of about 2.9 cores. Both runs failed the benchmark's limits there, without a wrong answer.
+
 ## Wrong guesses
 
 - The benchmark's first run reported wrong answers from both systems. Its model listed a customer's parcels by the wrong permutation.
