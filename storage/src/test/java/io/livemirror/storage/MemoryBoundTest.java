@@ -104,6 +104,30 @@ class MemoryBoundTest extends ReplicaPairTest {
     }
 
     @Test
+    void spillsWhileFailingCheckpointsAndFlushesAlternate() {
+        pair.objectStore.setAvailable(false);
+        pair.insertKeys(IntStream.range(0, ROW_COUNT / 2));
+        pair.advanceHorizons();
+        boolean hasStartedCheckpoint = false;
+        for (int round = 0; round < 20; round++) {
+            // As in replay, a checkpoint is due again one tick after its failure, and is tried before each step.
+            boolean isCheckpointDue = !hasStartedCheckpoint;
+            hasStartedCheckpoint = false;
+            do {
+                hasStartedCheckpoint |= isCheckpointDue && pair.uploader.startCheckpoint();
+            } while (pair.uploader.getStore().doWork());
+            pair.clock.advanceTime(Duration.ofSeconds(2));
+            pair.uploader.executor.runAllTasks();
+        }
+        assertThat(pair.uploader.getStore().isOverloaded()).isFalse();
+
+        pair.objectStore.setAvailable(true);
+        pair.finishDelayedWork();
+        pair.commitCheckpoint();
+        pair.assertSnapshot(pair.getWatermark());
+    }
+
+    @Test
     void allowsLargeValuesOnlyAFifthOfTheBudgetBecauseTheyAreOnTheHeap() {
         String value = "x".repeat((int) LIMIT_BYTES / 4);
         long timestamp = pair.commitChanges(() -> source.insertRow(TABLE_ID, createRow(1, value)));

@@ -43,6 +43,9 @@ public final class CheckpointCoordinator {
     /** How long a refused checkpoint holds back new flushes, so that it can start once the running ones end. */
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** After a failed checkpoint, the next one waits at most this long for a flush to succeed. */
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long AGGREGATE_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(25);
@@ -79,6 +82,7 @@ public final class CheckpointCoordinator {
     private long lastGarbageNanos;
     private long nextReadNanos;
     private long waitingUntilNanos;
+    private long backoffEndNanos;
 
     /**
      * The last committed checkpoint that has been read.
@@ -118,6 +122,7 @@ public final class CheckpointCoordinator {
         role = context.role();
         nextReadNanos = source.clock().getMonotonicNanos();
         waitingUntilNanos = nextReadNanos;
+        backoffEndNanos = nextReadNanos;
         lastGarbageNanos = nextReadNanos;
     }
 
@@ -203,7 +208,8 @@ public final class CheckpointCoordinator {
             // A new uploader writes nothing until it has read its predecessor's checkpoint.
             listener.onCheckpointFailed(role.getTermNumber(), readFailure);
         }
-        if (term == null || isWriting) {
+        // A checkpoint reserves all write buffers until it fails again, so a smaller flush tests the object store instead.
+        if (term == null || isWriting || (source.clock().getMonotonicNanos() - backoffEndNanos < 0 && scheduler.isRetryingFlush())) {
             return false;
         }
         boolean isBlocked = scheduler.blocksCheckpoint() || hasReservedUnreferenceableGroup();
@@ -242,6 +248,7 @@ public final class CheckpointCoordinator {
 
     private void finishCheckpoint(CheckpointTask task, long termNumber, @Nullable Exception failure) {
         isWriting = false;
+        backoffEndNanos = source.clock().getMonotonicNanos() + (failure == null ? 0 : MAX_BACKOFF_NANOS);
         deferredChanges.discardIfLost();
         if (termNumber != role.getTermNumber()) {
             return;

@@ -146,6 +146,10 @@ public final class MaintenanceScheduler {
         return entries.values().stream().anyMatch(entry -> entry.maintenance.blocksCheckpoint());
     }
 
+    public boolean isRetryingFlush() {
+        return entries.values().stream().anyMatch(entry -> entry.maintenance.isRetryingFlush());
+    }
+
     /** Does one bounded step, and returns whether more is due. */
     public boolean doStep(boolean isCheckpointWaiting) {
         long nowNanos = source.clock().getMonotonicNanos();

@@ -109,12 +109,22 @@ final class TableMaintenance {
         return flushSlot.isRunning() || localFlushSlot.isRunning() || runAdoptionSlot.isRunning();
     }
 
+    /** Returns whether the last flush has failed, and will be repeated. */
+    boolean isRetryingFlush() {
+        return flushSlot.hasFailed() && (flushSlot.isRunning() || context.role().listUnreferenceableGroups(table).stream().anyMatch(group -> !group.isInMemory()));
+    }
+
+    /** A follower's running job is an adoption, which replaces the buffers. An upload that has failed before probably frees none. */
+    private boolean permitsLocalFlush(boolean isFollower) {
+        return isFollower ? !flushSlot.isRunning() : flushSlot.hasFailed();
+    }
+
     /** Returns whether {@link #startJobs} might start a flush or a spill now. The end of a running one causes a visit anyway. */
     boolean canFreeBuffers(Pressure pressure, long nowNanos) {
         RowGroupList localGroups = table.getTracker().getTotals().localGroups();
         RowGroup last = localGroups.getLast();
         return last != null
-                && !flushSlot.isRunning()
+                && (!flushSlot.isRunning() || flushSlot.hasFailed())
                 && (flushSlot.isReady(nowNanos) || localFlushSlot.isReady(nowNanos))
                 && !last.isReserved()
                 && (mustSeal(last, pressure)
@@ -141,15 +151,17 @@ final class TableMaintenance {
             unplannedFileCount = 0;
             plannedDeadRowCount = -1;
             startAdoptions(nowNanos);
-        } else {
+        }
+        // Spills precede the retry of a failed flush, which would reserve their buffers until it fails again.
+        if (pressure.isAtLeast(Pressure.HIGH)) {
+            startLocalSpills(term == null, pressure, nowNanos);
+        }
+        if (term != null) {
             if (!isCheckpointWaiting && flushSlot.isReady(nowNanos)) {
                 startFlush(term, pressure, nowNanos);
             }
             startIndexJobs(new IndexRunTask.Destination(context.role(), term), nowNanos);
             startRewrite(term, nowNanos);
-        }
-        if (pressure.isAtLeast(Pressure.HIGH)) {
-            startLocalSpills(term == null, pressure, nowNanos);
         }
         Task rowCopyTask = rowCopyPlanner.planNextCopies(nowNanos);
         if (rowCopyTask != null && rowCopySlot.isReady(nowNanos) && tryAcquireRewritePermit()) {
@@ -295,7 +307,7 @@ final class TableMaintenance {
 
     /** Frees memory without the object store: on a follower whose uploader is behind, or while uploads fail. */
     private void startLocalSpills(boolean isFollower, Pressure pressure, long nowNanos) {
-        if ((isFollower || flushSlot.hasFailed()) && !flushSlot.isRunning() && localFlushSlot.isReady(nowNanos)) {
+        if (permitsLocalFlush(isFollower) && localFlushSlot.isReady(nowNanos)) {
             sealBufferIfNeeded(pressure);
             List<RowGroup> buffers = table.getTracker().listLocalGroups();
             buffers.removeIf(group -> !group.isInMemory());
