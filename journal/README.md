@@ -10,6 +10,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Shared and stored aggregates](decisions/shared-aggregates.md)
 - [The large workload](decisions/large-workload.md)
 - [Row copies on small nodes, and the large workload's load](decisions/row-copies-and-loads.md)
+- [Dashboards on small nodes, and the copies after a catch-up](decisions/dashboards-on-small-nodes.md)
 - [Cached aggregates by row id range](decisions/aggregates-by-row-id.md)
 - [Operators for ordinary analytic queries](decisions/analytic-operators.md)
 - [The baseline](decisions/baseline.md)

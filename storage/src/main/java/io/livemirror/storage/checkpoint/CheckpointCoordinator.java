@@ -208,8 +208,11 @@ public final class CheckpointCoordinator {
             // A new uploader writes nothing until it has read its predecessor's checkpoint.
             listener.onCheckpointFailed(role.getTermNumber(), readFailure);
         }
-        // A checkpoint reserves all write buffers until it fails again, so a smaller flush tests the object store instead.
-        if (term == null || isWriting || (source.clock().getMonotonicNanos() - backoffEndNanos < 0 && scheduler.isRetryingFlush())) {
+        // A checkpoint reserves all write buffers until it fails again, so a smaller flush tests the object store
+        // instead.
+        if (term == null
+                || isWriting
+                || (source.clock().getMonotonicNanos() - backoffEndNanos < 0 && scheduler.isRetryingFlush())) {
             return false;
         }
         boolean isBlocked = scheduler.blocksCheckpoint() || hasReservedUnreferenceableGroup();

@@ -111,7 +111,10 @@ final class TableMaintenance {
 
     /** Returns whether the last flush has failed, and will be repeated. */
     boolean isRetryingFlush() {
-        return flushSlot.hasFailed() && (flushSlot.isRunning() || context.role().listUnreferenceableGroups(table).stream().anyMatch(group -> !group.isInMemory()));
+        return flushSlot.hasFailed()
+                && (flushSlot.isRunning()
+                        || context.role().listUnreferenceableGroups(table).stream()
+                                .anyMatch(group -> !group.isInMemory()));
     }
 
     /** A follower's running job is an adoption, which replaces the buffers. An upload that has failed before probably frees none. */
