@@ -25,7 +25,7 @@ class BackgroundLoad:
         """Creates the tables and sources, and returns after the preload."""
 
         def is_preloaded():
-            if self.process.poll() is not None:
+            if self.process and self.process.poll() is not None:
                 raise RuntimeError(f"generate failed: {self.output_path.read_text()}")
             sql = "SELECT count(*) FROM system.sources WHERE name LIKE 'shard%' AND lag_ms < 500"
             return int(scenario.fetch_rows(sql)[0][0]) == self.options.background_sources
@@ -34,8 +34,11 @@ class BackgroundLoad:
         scenario.fetch_rows(subprocess.check_output([*self.command, "--schema"], text=True))
         arguments = [f"--servers={ingest_servers}", f"--rate={options.background_rate}", f"--seed={options.seed}"]
         arguments += [f"--rows={options.background_rows}", "--duration=60m", *options.tls_arguments]
-        with open(self.output_path, "w") as output:
-            self.process = subprocess.Popen([*self.command, *arguments], stdout=output, stderr=output)
+        if options.external_generators:
+            print("waiting for external generators", flush=True)
+        else:
+            with open(self.output_path, "w") as output:
+                self.process = subprocess.Popen([*self.command, *arguments], stdout=output, stderr=output)
         wait_until(is_preloaded, "background preload", PRELOAD_TIMEOUT_SECONDS, interval_seconds=1)
 
     def stop_sender(self):

@@ -5,7 +5,7 @@ import random
 SCHEMA = """
 CREATE TABLE account (account_id bigint PRIMARY KEY, category integer NOT NULL, status text NOT NULL,
                       balance numeric(14,2), note text, revision integer NOT NULL);
-CREATE TABLE tag (name text, slot integer, value bigint NOT NULL, PRIMARY KEY (name, slot));
+CREATE TABLE tag (name varchar(40), slot integer, value bigint NOT NULL, PRIMARY KEY (name, slot));
 CREATE TABLE counter (counter_id integer PRIMARY KEY, value bigint NOT NULL)"""
 TEMPORARY_SOURCE = "modelled_temporary"  # It is staged, activated, finished and dropped during the run.
 STATUSES = ["created", "in_transit", "at_hub", "stuck", "delivered"]

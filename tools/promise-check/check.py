@@ -32,13 +32,15 @@ def measure_applied_rate(history, start_time, end_time):
 
 def print_phases(history):
     phases = [phase for phase in history.events["phase"] if phase["name"] not in ("initial_load", "final_state")]
-    print("seconds by phase:", ", ".join(f"{p['name']} {(p['time'] - p['start_time']) / 1e6:.0f}" for p in phases))
+    print(f"{'phase':24} seconds  changes/s")
+    for phase in sorted(phases, key=lambda phase: phase["start_time"]):
+        rate = measure_applied_rate(history, phase["start_time"], phase["time"])
+        print(f"{phase['name']:24} {(phase['time'] - phase['start_time']) / 1e6:7.0f} {rate:10,.0f}")
     if history.events["skipped"]:
         print("skipped:", ", ".join(event["name"] for event in history.events["skipped"]))
     if phases:
-        healthy_rate = measure_applied_rate(history, phases[0]["start_time"], phases[0]["time"])
         overall_rate = measure_applied_rate(history, phases[0]["start_time"], phases[-1]["time"])
-        print(f"applied changes/s: healthy={healthy_rate:,.0f} overall={overall_rate:,.0f}")
+        print(f"applied changes/s: {overall_rate:,.0f}")
 
 
 def print_summary(history):
@@ -47,6 +49,9 @@ def print_summary(history):
     print(f"changes={sum(replay.change_count for replay in replays)}")
     print("answers:", dict(Counter(query["name"] for query in history.answers)))
     print("background answers:", sum(not query["sqlstate"] for query in history.events["background_query"]))
+    for event_type in ["table_write", "table_read", "snapshot_command"]:
+        print(f"{event_type} by SQLSTATE:", dict(Counter(event["sqlstate"] for event in history.events[event_type])))
+    print("named snapshots:", dict(Counter(event["state"] for event in history.events["named_snapshot"])))
     print("errors:", dict(Counter(query["sqlstate"] for query in history.events["query"] if query["sqlstate"])))
     cursors = [query for query in history.answers if query["transaction"] and query["name"] == "account_export"]
     print(
@@ -58,6 +63,7 @@ def print_summary(history):
     print(f"highest memory={max(event['anonymous_bytes'] for event in history.events['memory']) >> 20} MiB")
     print(f"highest disk use={max((event['byte_count'] for event in history.events['disk']), default=0) >> 20} MiB")
     series = list(zip(["healthy lag", "the generator's part"], measure_healthy_lag(history)))
+    series += [("healthy lag without Kafka sources", measure_healthy_lag(history, "direct_probe")[0])]
     series += [("slow disk lag", measure_slow_disk_lag(history, fault)) for fault in history.events["slow_disk"]]
     for name, lags in series:
         if lags:

@@ -11,15 +11,17 @@ from sql_connection import SqlConnection
 class ExternalCluster:
     def __init__(self, options):
         self.options = options
-        self.nodes = []
+        self.nodes, self.workers = [], []
 
     def start_nodes(self):
         """Finds the nodes, which are already running."""
         host, _, port = self.options.server.rpartition(":")
         columns = ["host", "node_id", "sql_port", "ingest_port", "http_port"]
-        with SqlConnection({"host": host, "sql_port": int(port)}) as connection:
-            rows = connection.fetch_rows(f"SELECT {', '.join(columns)} FROM system.nodes ORDER BY node_id")
-        self.nodes = [dict(zip(["host", "id", *columns[2:]], [host, *map(int, values)])) for host, *values in rows]
+        tls_fields = {"ca_certificate": self.options.ca_certificate}
+        with SqlConnection({"host": host, "sql_port": int(port), **tls_fields}) as connection:
+            sql = f"SELECT {', '.join(columns)} FROM system.nodes WHERE state <> 'scan worker' ORDER BY node_id"
+            for host, *values in connection.fetch_rows(sql):
+                self.nodes.append(dict(zip(["id", *columns[2:]], map(int, values)), host=host, **tls_fields))
         publish_nodes(self.options.record_directory, self.nodes)
 
 

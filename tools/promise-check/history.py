@@ -32,7 +32,7 @@ def get_request(query):
 @dataclass
 class SourceReplay:
     expected_rows: dict = field(default_factory=dict)  # By request; None while a table of the query is loading.
-    uncommitted_rows: dict = field(default_factory=dict)  # Also valid, at a snapshot during a PostgreSQL COMMIT.
+    uncommitted_rows: dict = field(default_factory=dict)  # Also valid, at a snapshot during a database's COMMIT.
     commit_timestamps: list = field(default_factory=list)
     heartbeat_timestamps: list = field(default_factory=list)
     anomaly_count: int = 0
@@ -86,6 +86,8 @@ class History:
         for event in events:
             self.events[event["type"]].append(event)
         self.permanent_sources = self.events["start"][0]["sources"]
+        self.features = self.events["start"][0]["features"]
+        self.named_snapshots = {event["name"]: event for event in self.events["named_snapshot"]}
         self.answers = [query for query in self.events["query"] if not query["sqlstate"]]
         self.snapshot_answers = [query for query in self.answers if query["notice_snapshot"]]
 
@@ -97,11 +99,11 @@ class History:
 
     def reads_temporary_source(self, query):
         """A query that overlaps ACTIVATE or DROP SOURCE may read all of that source, or none of it."""
-        is_active = False
+        is_active, reading = False, self.named_snapshots.get(query["settings"].get("snapshot_name"), query)
         for change in self.events["source_activated"] + self.events["source_dropped"]:
-            if change["time"] < get_start_time(query):
+            if change["time"] < get_start_time(reading):
                 is_active = not is_active
-            elif change["start_time"] < query["time"]:
+            elif change["start_time"] < reading["time"]:
                 return any(row[0] == TEMPORARY_SOURCE for row in query["rows"])
         return is_active
 

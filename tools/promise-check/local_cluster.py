@@ -10,8 +10,11 @@ import subprocess
 import time
 from pathlib import Path
 
+from partitions import get_group_id
+
 COMMAND_TIMEOUT_SECONDS = 300
 MAIN_PREFIX = "cluster"
+FIRST_WORKER_ID = 11
 
 
 def wait_until(condition, description, timeout_seconds=90, interval_seconds=0.05):
@@ -79,12 +82,13 @@ class LocalCluster:
     def __init__(self, options, store, prefix=MAIN_PREFIX, node_ids=(1, 2, 3)):
         self.options, self.store, self.prefix = options, store, prefix
         self.program = options.initial_livemirror if prefix == MAIN_PREFIX else options.livemirror
-        self.security_directory = options.record_directory / "data/security"
+        self.security_directory = options.security_directory
         if options.tls and not self.security_directory.exists():
             self.run_command("security", "init", "--directory", self.security_directory, "--hosts", "127.0.0.1")
-            os.environ["LIVEMIRROR_PASSWORD"] = (self.security_directory / "admin.password").read_text().strip()
         self.nodes = [self.configure_node(node_id) for node_id in node_ids]
-        for node in self.nodes:
+        worker_ids = range(FIRST_WORKER_ID, FIRST_WORKER_ID + options.scan_workers * (prefix == MAIN_PREFIX))
+        self.workers = [self.configure_node(node_id, is_worker=True) for node_id in worker_ids]
+        for node in self.nodes + self.workers:
             require_free_port(node)
         self.next_node_id = max(node_ids) + 1
         self.processes = {}
@@ -96,18 +100,21 @@ class LocalCluster:
             raise RuntimeError(f"{command} failed with exit_code={result.returncode}: {result.stdout}{result.stderr}")
         return result.stdout
 
-    def configure_node(self, node_id):
+    def configure_node(self, node_id, is_worker=False):
         options, directory = self.options, self.options.record_directory
         sql_port, data_directory = options.base_port + 4 * (node_id - 1), str(directory / f"data/node-{node_id}")
+        memory_mib = options.worker_memory_mib if is_worker else options.memory_mib
         config = {
             "node_id": node_id,
             "sql_port": sql_port,
             "data_directory": data_directory,
             "object_store": self.store.get_location(self.prefix),
-            "memory": f"{options.memory_mib}m",
+            "memory": f"{memory_mib}m",
             "log_budget": f"{options.log_budget_mib}m",
             "query_threads": (len(os.sched_getaffinity(0)) + 1) // 2,  # As `livemirror cluster start` sets it.
         } | ({"security_directory": str(self.security_directory)} if options.tls else {})
+        if is_worker:
+            config |= {"scan_worker": True, "query_threads": max(1, config["query_threads"] // 4)}
         lines = [f"{name} = {json.dumps(value)}\n" for name, value in config.items()]
         (directory / f"node-{node_id}.toml").write_text("".join(lines) + self.store.format_config_table())
         return {
@@ -116,9 +123,11 @@ class LocalCluster:
             "sql_port": sql_port,
             "ingest_port": sql_port + 1,
             "http_port": sql_port + 2,
+            "peer_port": sql_port + 3,
+            "memory_bytes": memory_mib << 20,
             "data_directory": data_directory,
             "log_file": str(directory / f"node-{node_id}.log"),
-            "ca_certificate": str(self.security_directory / "ca.crt") if options.tls else None,
+            "ca_certificate": options.ca_certificate,
         }
 
     def add_node(self):
@@ -131,11 +140,12 @@ class LocalCluster:
 
     def launch_nodes(self):
         """Starts each node that was stopped, without waiting for it."""
-        for node in self.nodes:
+        for node in self.nodes + self.workers:
             if node["id"] not in self.processes:
                 command = [self.program, "node", "--config", Path(node["log_file"]).with_suffix(".toml")]
                 with open(node["log_file"], "a") as log:
-                    process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                    group = get_group_id(node) if self.options.partitions else None
+                    process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=group)
                 self.processes[node["id"]], node["pid"] = process, process.pid
 
     def start_nodes(self):
@@ -145,7 +155,8 @@ class LocalCluster:
             return is_listening(node)
 
         self.launch_nodes()
-        wait_until(lambda: all(map(is_started, self.nodes)), "open SQL port on every node", COMMAND_TIMEOUT_SECONDS)
+        nodes = self.nodes + self.workers
+        wait_until(lambda: all(map(is_started, nodes)), "open SQL port on every node", COMMAND_TIMEOUT_SECONDS)
         if self.prefix == MAIN_PREFIX:
             publish_nodes(self.options.record_directory, self.nodes)
 

@@ -15,7 +15,7 @@ def compute_row_checksum(values):
 def read_transactions(path):
     """Yields (earliest timestamp, latest timestamp, changes) for each transaction. A heartbeat has None as changes.
 
-    The two timestamps differ only for a PostgreSQL source, where they enclose the COMMIT.
+    The two timestamps differ only for a database source, where they enclose the COMMIT.
     """
     decode = json.JSONDecoder(parse_float=str).decode
     watermark = commit_timestamp = 0
@@ -38,12 +38,13 @@ def read_transactions(path):
 class Table:
     """Rows by key, with running totals by group, so that an expected result costs no scan."""
 
-    def __init__(self, key_columns, summarize_row, defaults=None):
+    def __init__(self, key_columns, summarize_row, defaults=None, indexed_columns=()):
         self.key_columns = key_columns
         self.summarize_row = summarize_row
         self.defaults = defaults or {}
         self.rows = {}
         self.totals = defaultdict(lambda: defaultdict(int))
+        self.index_totals = {column: defaultdict(lambda: [0, 0]) for column in indexed_columns}  # Count, checksum.
         self.is_loading = False
 
     def get_key(self, values):
@@ -54,6 +55,12 @@ class Table:
         totals = self.totals[group]
         for name, value in measures.items():
             totals[name] += sign * value
+        for column, totals_by_value in self.index_totals.items():
+            totals = totals_by_value[row[column]]
+            totals[0] += sign
+            totals[1] += sign * measures["checksum"]
+            if not totals[0]:
+                del totals_by_value[row[column]]
 
     def remove_row(self, key):
         row = self.rows.pop(key, None)
@@ -75,7 +82,8 @@ class Table:
             return (old_row is None) == (operation == "update")
         if operation != "load_end":
             self.rows.clear()
-            self.totals.clear()
+            for totals in [self.totals, *self.index_totals.values()]:
+                totals.clear()
         if operation != "truncate":
             self.is_loading = operation == "load_begin"
         return False
@@ -109,7 +117,7 @@ def summarize_tag(row):
 
 class SourceModel:
     def __init__(self):
-        self.account = Table(["account_id"], summarize_account, {"priority": DEFAULT_PRIORITY})
+        self.account = Table(["account_id"], summarize_account, {"priority": DEFAULT_PRIORITY}, ["revision", "note"])
         self.tag = Table(["name", "slot"], summarize_tag)
         self.counter = Table(["counter_id"], lambda row: (None, {}))
         self.sequence = self.anomaly_count = self.change_count = 0

@@ -3,9 +3,8 @@
 from datetime import timedelta
 
 from history import EPOCH, get_snapshot
+import feature_promises
 import promises
-
-POSTGRES_COUNTER = ["postgres_01", "0"]
 
 
 def shift_snapshot(query, microseconds):
@@ -105,6 +104,12 @@ MUTATIONS = [
         select_answers(role="probe"),
         lambda e: {"sqlstate": "XX000", "message": "internal error"},
     ),
+    (
+        "a timeout although the snapshot had passed min_snapshot_timestamp",
+        promises.check_errors,
+        select_answers(role="saved_state"),
+        lambda e: {"sqlstate": "57014", "message": "timeout", "settings": {"min_snapshot_timestamp": 1}},
+    ),
     ("too much memory", promises.check_memory_bound, select_events("memory"), lambda e: {"anonymous_bytes": 1 << 50}),
     ("an incomplete run", promises.check_coverage, select_events("end"), lambda e: {"type": "aborted"}),
 ]
@@ -123,18 +128,60 @@ SLOW_DISK_MUTATION = (
     select_events("slow_disk"),
     lambda e: {"start_time": e["time"]},
 )
-POSTGRES_MUTATION = (
-    "an old counter of a PostgreSQL source",
-    promises.check_exact_prefix,
-    select_answers(role="probe"),
-    lambda e: {"rows": [[*row[:2], str(int(row[2]) - 2)] if row[:2] == POSTGRES_COUNTER else row for row in e["rows"]]},
+FEATURE_MUTATIONS = {
+    "indexes": [
+        (f"a wrong row of {name}", promises.check_exact_prefix, select_answers(name=name), increment_last_value)
+        for name in ["revision_range", "note_lookup"]
+    ],
+    "scan_workers": [
+        (
+            "a wrong total from scan workers",
+            promises.check_exact_prefix,
+            select_answers(role="long_scan", name="all_tables"),
+            increment_last_value,
+        )
+    ],
+    "writable_tables": [
+        (description, feature_promises.check_writable_tables, select_events("table_read", sqlstate=None), get_fields)
+        for description, get_fields in [
+            ("a lost write", lambda e: {"rows": e["rows"][1:], "head_count": e["head_count"] - 1}),
+            ("part of a write", increment_last_value),
+            ("a lost update", lambda e: {"head_count": e["head_count"] - 1}),
+            ("an unsent write", lambda e: {"rows": [["1", "3"], *e["rows"]], "head_count": e["head_count"] + 1}),
+            ("a write that is visible before its COMMIT", lambda e: {"send_time": 0, "time": 0}),
+        ]
+    ]
+    + [("a wrong saved result", promises.check_exact_prefix, select_answers(role="table_writer"), increment_last_value)],
+    "named_snapshots": [
+        (description, check, select_answers(role="stored_results", name="counters"), get_fields)
+        for description, check, get_fields in [
+            ("a named snapshot at another time", feature_promises.check_named_snapshots, lambda e: shift_snapshot(e, 1)),
+            ("a lost named snapshot", feature_promises.check_named_snapshots, lambda e: {"sqlstate": "42704"}),
+            ("a changed named snapshot", promises.check_exact_prefix, increment_last_value),
+        ]
+    ],
+}
+FEATURE_COVERAGE_MUTATION = (
+    "a feature that no query used",
+    feature_promises.check_feature_coverage,
+    select_events("start"),
+    lambda e: {"features": [*e["features"], "unused"]},
 )
+
+
+def create_source_mutation(source):
+    def decrement_counter(query):
+        return {"rows": [[*row[:2], str(int(row[2]) - 2)] if row[:2] == [source, "0"] else row for row in query["rows"]]}
+
+    return f"an old counter of {source}", promises.check_exact_prefix, select_answers(role="probe"), decrement_counter
 
 
 def create_replacements(events):
     """Yields (description, check, event index, falsified event) for each mutation."""
     mutations = MUTATIONS + BACKGROUND_MUTATIONS * bool(events[0]["background_sources"])
-    mutations += [POSTGRES_MUTATION] * (POSTGRES_COUNTER[0] in events[0]["sources"])
+    mutations += [create_source_mutation(source) for source in events[0]["sources"] if "modelled" not in source]
+    mutations += [mutation for feature in events[0]["features"] for mutation in FEATURE_MUTATIONS[feature]]
+    mutations += [FEATURE_COVERAGE_MUTATION]
     mutations += [SLOW_DISK_MUTATION] * any(event["type"] == "slow_disk" for event in events)
     for description, check, is_selected, get_fields in mutations:
         index = next((index for index in reversed(range(len(events))) if is_selected(events[index])), None)

@@ -66,7 +66,8 @@ class S3Store:
         exit_stack.callback(self.process.wait)
         exit_stack.callback(self.process.kill)
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        wait_until(lambda: is_listening({"host": "127.0.0.1", "sql_port": self.port}), "start of the S3 server")
+        for port in [self.port, self.port + 6]:
+            wait_until(lambda: is_listening({"host": "127.0.0.1", "sql_port": port}), f"S3 server on port={port}")
         self.send_request("POST", "")  # Creates the bucket.
         threading.Thread(target=self.vacuum_volumes, daemon=True).start()
 

@@ -156,10 +156,10 @@ class ProcedureScenario(Scenario):
         sequences = dict(re.findall(r'source "(\w+)" continues from .*?at sequence (\d+)', output))
         for source in self.sources:
             self.call_sender(source, "resend_after_loss", int(sequences.get(source, 0)))
-        for source in self.options.postgres_source_names:
-            wait_until(lambda: self.repair_postgres_source(source), f"repair of source={source}", interval_seconds=1)
+        for source in self.options.direct_source_names:
+            wait_until(lambda: self.repair_database_source(source), f"repair of source={source}", interval_seconds=1)
 
-    def repair_postgres_source(self, source):
+    def repair_database_source(self, source):
         """Returns whether the source is current, or its repair has started."""
         sql = f"SELECT state, error, lag_ms < 500 FROM system.sources WHERE name = '{source}'"
         state, error, is_current = self.fetch_rows(sql)[0]

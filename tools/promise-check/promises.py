@@ -5,12 +5,13 @@ import math
 import re
 from collections import Counter
 
+from feature_promises import check_feature_coverage, check_named_snapshots, check_writable_tables
 from history import get_request, get_snapshot, get_start_time
 from queries import QUERIES
 from sql_connection import CONNECTION_LOST
 
 LAG_LIMIT_MICROSECONDS = 50_000
-SOURCE_PATTERN = r"(modelled|postgres|shard)_(\d\d|temporary)"
+SOURCE_PATTERN = r"(modelled|postgres|mysql|shard)_(\d\d|temporary)"
 EXPECTED_INGEST_MESSAGES = {
     "incomplete_input": r"inside|incomplete",
     "invalid_value": r"(?=.*line)(?=.*account)(?=.*category)(?=.*not_a_number)",
@@ -100,7 +101,7 @@ def check_exactly_once(history):
             and f"expected sequence and anomalies={expected}",
         )
     for event in history.events["progress"]:
-        sources = [name for name, _, _, count in event["rows"] if not name.startswith("modelled") and int(count or 0)]
+        sources = [name for name, _, _, count, _ in event["rows"] if not name.startswith("modelled") and int(count or 0)]
         yield event, sources and f"anomalies in sources={sources}"
 
 
@@ -129,6 +130,8 @@ def check_snapshot_order(history):
     """Snapshots never decrease on a connection with the same sources, and honor min_snapshot_timestamp."""
     previous_snapshots, has_background = {}, history.events["start"][0]["background_sources"] > 0
     for query in history.snapshot_answers:
+        if query["settings"].get("snapshot_name"):
+            continue
         reads_background = has_background and not query["settings"].get("snapshot_sources")
         key, snapshot = (query["connection"], history.get_sources(query), reads_background), get_snapshot(query)
         lowest = max(previous_snapshots.get(key, 0), query["settings"].get("min_snapshot_timestamp") or 0)
@@ -206,6 +209,17 @@ def is_corrupt_read(history, event):
     )
 
 
+def awaits_minimum_timestamp(history, event):
+    """Returns whether its node's probes were still before the query's min_snapshot_timestamp a second before its end."""
+    minimum = event.get("settings", {}).get("min_snapshot_timestamp")
+    return minimum and not any(
+        (probe["role"], probe["node"]) == ("probe", event["node"])
+        and probe["time"] < event["time"] - 1_000_000
+        and get_snapshot(probe) >= minimum
+        for probe in history.snapshot_answers
+    )
+
+
 def get_allowed_sqlstates(history, event):
     """Follows "These failures end the query" in docs/internals/query-execution.md."""
     allowed, phase_names = {"72000"}, set(history.get_phase_names(event))
@@ -227,10 +241,21 @@ def get_allowed_sqlstates(history, event):
     ):
         allowed.add("40001")
     if "does not exist" not in event["message"] and any(
-        get_start_time(event) < outage["time"] and outage["start_time"] < event["time"]
+        get_start_time(event) < outage["time"]
+        and outage["start_time"] < event["time"]
+        and outage.get("node") in (None, event["node"])
         for outage in history.events["store_outage"]
     ):
         allowed.add("58030")  # See "The object store is down" in docs/operations.md.
+    if event["sqlstate"] == "57014" and awaits_minimum_timestamp(history, event):
+        allowed.add("57014")
+    if event["role"] == "table_writer":
+        allowed |= {"40001"} | ({"08007"} if "58030" in allowed else set())
+    if snapshot := history.named_snapshots.get(event.get("settings", {}).get("snapshot_name")):
+        if "load" in event["message"] and {"initial_load", "reload_table"} & set(history.get_phase_names(snapshot)):
+            allowed.add("55000")
+        if any(drop["name"] == snapshot["name"] and drop["time"] < event["time"] for drop in history.events["snapshot_drop"]):
+            allowed.add("42704")
     if any(name.startswith("corrupt_") for name in phase_names) and is_corrupt_read(history, event):
         allowed.add("XX001")
     if "put_back_store_copy" in phase_names and "is missing from the object store" in event["message"]:
@@ -240,15 +265,16 @@ def get_allowed_sqlstates(history, event):
 
 def check_errors(history):
     """Each error has a documented cause. In particular, the failure of one node other than the gateway causes none."""
-    for event in history.events["query"] + history.events["background_query"] + history.events["utility_error"]:
+    event_types = ["query", "background_query", "utility_error", "table_write", "table_read", "snapshot_command"]
+    for event in (event for event_type in event_types for event in history.events[event_type]):
         if event["sqlstate"]:
             yield event, event["sqlstate"] not in get_allowed_sqlstates(history, event) and "unexpected error"
 
 
 def check_memory_bound(history):
     """A node's anonymous memory stays within --memory."""
-    bound = history.events["start"][0]["memory_bytes"]
     for event in history.events["memory"]:
+        bound = event.get("bound_bytes", history.events["start"][0]["memory_bytes"])
         yield event, event["anonymous_bytes"] > bound and f"above memory_bytes={bound}"
 
 
@@ -256,11 +282,11 @@ def get_percentile(values, fraction):
     return sorted(values)[int(fraction * len(values))]
 
 
-def measure_healthy_lag(history):
+def measure_healthy_lag(history, role="probe"):
     """Returns each healthy probe's lag at its send time, and the part of it in which the generator sent nothing."""
     lags, generator_lags = [], []
     for query in history.snapshot_answers:
-        if query["role"] == "probe" and history.get_phase_names(query) == ["healthy"]:
+        if query["role"] == role and history.get_phase_names(query) == ["healthy"]:
             send_time = query["send_time"]
             lags.append(send_time - get_snapshot(query))
             heartbeats = [history.replays[source].heartbeat_timestamps for source in history.permanent_sources]
@@ -288,7 +314,8 @@ def check_storage_coverage(history):
 def check_coverage(history):
     """The run recovered from every fault, and had a corrupt read and answers to each query."""
     start = history.events["start"][0]
-    yield (history.events["aborted"] or [start])[0], not history.events["end"] and "the run did not complete"
+    is_complete = history.events["end"] and not history.events["aborted"]
+    yield (history.events["aborted"] or [start])[0], not is_complete and "the run or a client did not complete"
     if history.events["corruption"]:
         has_corrupt_read = any(query["sqlstate"] == "XX001" for query in history.events["query"])
         yield start, not has_corrupt_read and "no query read a corrupt block"
@@ -297,7 +324,8 @@ def check_coverage(history):
     if start["background_sources"]:
         has_answer = any(not query["sqlstate"] for query in history.events["background_query"])
         yield start, not has_answer and "no answer from the background load"
-    unanswered = set(QUERIES) - {query["name"] for query in history.answers}
+    expected_names = {name for name, query in QUERIES.items() if query.feature in [None, *history.features]}
+    unanswered = expected_names - {query["name"] for query in history.answers}
     yield start, unanswered and f"no answer to queries={sorted(unanswered)}"
 
 
@@ -312,6 +340,9 @@ CHECKS = [
     check_repeatable_read,
     check_ingest_exits,
     check_background_load,
+    check_writable_tables,
+    check_named_snapshots,
+    check_feature_coverage,
     check_slow_disk,
     check_errors,
     check_memory_bound,

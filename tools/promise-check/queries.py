@@ -15,6 +15,7 @@ class Query(NamedTuple):
     tables: list
     compute_rows: Callable  # (SourceModel, parameter) -> rows without the source
     is_export: bool = False  # The record has each source's row count and checksum instead of the rows.
+    feature: str | None = None  # The option of record.py without which no client sends it.
 
 
 class ExportSummary:
@@ -66,6 +67,12 @@ def compute_lookup(model, account_id):
     return [get_account_values(row)] if row else []
 
 
+def compute_index_totals(model, column, values):
+    totals = [model.account.index_totals[column].get(value, [0, 0]) for value in values]
+    count, checksum = map(sum, zip(*totals))
+    return [[count, checksum]] if count else []
+
+
 QUERIES = {
     "counters": Query(
         "SELECT _source, counter_id, value FROM counter",
@@ -99,6 +106,20 @@ QUERIES = {
     ),
     "lookup": Query(
         f"SELECT _source, {ACCOUNT_COLUMNS} FROM account WHERE account_id = {{parameter}}", ["account"], compute_lookup
+    ),
+    "revision_range": Query(
+        f"SELECT _source, {ACCOUNT_COLUMNS} FROM account WHERE revision BETWEEN {{parameter}} - 9 AND {{parameter}}",
+        ["account"],
+        lambda model, revision: compute_index_totals(model, "revision", range(revision - 9, revision + 1)),
+        is_export=True,
+        feature="indexes",
+    ),
+    "note_lookup": Query(
+        f"SELECT _source, {ACCOUNT_COLUMNS} FROM account WHERE note = 'note {{parameter:x}}'",
+        ["account"],
+        lambda model, number: compute_index_totals(model, "note", [f"note {number:x}"]),
+        is_export=True,
+        feature="indexes",
     ),
     "priority_total": Query(
         "SELECT _source, sum((account_id % 97 + 1) * priority) FROM account GROUP BY 1",

@@ -2,8 +2,10 @@
 
 import json
 import random
+import re
 import threading
 import time
+import traceback
 import uuid
 
 from background_load import INVARIANT_SQL
@@ -68,6 +70,13 @@ class RecordedSession(SqlConnection):
             reply.rows = summary.get_rows()
         return self.record_reply(name, parameter, send_time, reply, staleness_hint=staleness_hint)
 
+    def explain_query(self, name, parameter, feature, label):
+        """Records the count after label in the query's EXPLAIN ANALYZE, which shows that it uses the feature."""
+        reply = self.execute_sql("EXPLAIN ANALYZE " + QUERIES[name].sql.format(parameter=parameter))
+        counts = re.findall(rf"{label}\W+(\d+)", str(reply.rows))
+        if not reply.sqlstate:
+            self.events.append_event("plan", feature=feature, name=name, use_count=sum(map(int, counts)))
+
     def run_cursor(self, name, fetch_size, fetch_interval_seconds, stop_event):
         send_time = get_time()
         summary = ExportSummary()
@@ -101,13 +110,37 @@ class QueryClient:
             with session:
                 deadline = time.monotonic() + CONNECTION_LIFETIME_SECONDS
                 while session.is_open and time.monotonic() < deadline and not self.stop_event.is_set():
-                    time.sleep(run_step(session) * 2 * self.random.random())
+                    self.stop_event.wait(run_step(session) * 2 * self.random.random() / self.options.query_rate_factor)
 
     # Each step returns the mean number of seconds until the next.
 
     def run_probe_step(self, session):
         session.run_query("counters")
         return 0.02
+
+    def run_direct_probe_step(self, session):
+        """Measures the lag without Debezium's part."""
+        session.change_settings(excluded_sources=",".join(self.options.kafka_source_names))
+        return self.run_probe_step(session)
+
+    def run_index_step(self, session):
+        """Looks up the revisions of the newest transactions, or of any."""
+        sequences = [int(value) for _, counter_id, value in session.run_query("counters").rows if counter_id == "0"]
+        sequence = self.random.choice(sequences or [1])
+        revision = self.random.choice([sequence, sequence + 10, self.random.randint(1, sequence)])
+        for name, parameter in [("revision_range", revision), ("note_lookup", self.random.randrange(64, 2_048))]:
+            session.run_query(name, parameter)
+            if self.random.random() < 0.1:
+                session.explain_query(name, parameter, "indexes", "Index lookups")
+        return 0.15
+
+    def run_long_scan_step(self, session):
+        session.change_settings(aggregate_cache="off", scan_stripe_rows=self.random.choice([4_096, 65_536]))
+        name = self.random.choice(["all_tables", "join", "status_totals", "tag_export"])
+        session.run_query(name)
+        if self.random.random() < 0.2:
+            session.explain_query(name, None, "scan_workers", "Fragments on scan workers")
+        return 0.3
 
     def run_dashboard_step(self, session):
         choose = self.random.choice
@@ -159,9 +192,10 @@ class QueryClient:
         return 0.2
 
 
-def run_clients(roles, client_count, options, stop_event):
+def run_clients(client_class, roles, client_count, options, stop_event):
     events = EventLog(options.record_directory, "-".join(roles))
-    clients = [QueryClient(role, index, options, events, stop_event) for role in roles for index in range(client_count)]
+    clients = [client_class(role, index, options, events, stop_event) for role in roles for index in range(client_count)]
+    threading.excepthook = lambda _: events.append_event("aborted", message=traceback.format_exc())
     threads = [threading.Thread(target=client.run_loop, daemon=True) for client in clients]
     for thread in threads:
         thread.start()

@@ -6,15 +6,18 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 from change_generator import SCHEMA, TEMPORARY_SOURCE
 from corruption import corrupt_account_files, invert_bytes
 from event_log import get_time
 from local_cluster import has_exited, is_ready, read_anonymous_bytes, wait_until
+from partitions import select_all_but_clients, select_links, select_port
 from query_clients import RecordedSession
+from snapshot_clients import read_named_snapshots
 from sql_connection import SqlConnection
+from workspace_clients import WORKSPACE_SCHEMA, read_entries
 
 FAULTS = [
     "alter_table",
@@ -23,6 +26,17 @@ FAULTS = [
     "slow_disk",
     "pause_store",
     "kill_postgres",
+    "cut_off_leader",
+    "kill_mysql",
+    "kill_worker",
+    "kill_debezium",
+    "cut_off_from_peers",
+    "pause_worker",
+    "kill_broker",
+    "cut_one_link",
+    "recreate_indexes",
+    "cut_off_worker",
+    "cut_off_from_store",
     "empty_disk",
     "fail_transactions",
     "kill_all",
@@ -43,10 +57,29 @@ FAULTS = [
     "kill_leader",
     "kill_all_with_old_disk",
 ]
-CLIENT_FAULTS = ["alter_table", "fail_transactions", "reload_table"]  # These need no access to the nodes.
+REQUIRED_OPTIONS = {
+    "pause_store": ["weed"],
+    "kill_postgres": ["postgres_bin"],
+    "kill_mysql": ["mysqld"],
+    "kill_debezium": ["kafka"],
+    "kill_broker": ["kafka"],
+    "kill_worker": ["scan_workers"],
+    "pause_worker": ["scan_workers"],
+    "recreate_indexes": ["indexes"],
+    "cut_off_leader": ["partitions"],
+    "cut_off_from_peers": ["partitions"],
+    "cut_one_link": ["partitions"],
+    "cut_off_worker": ["partitions", "scan_workers"],
+    "cut_off_from_store": ["partitions", "weed"],
+}
+# These need no access to the nodes.
+CLIENT_FAULTS = ["alter_table", "fail_transactions", "reload_table", "recreate_indexes"]
+CLIENT_FAULTS += ["kill_postgres", "kill_mysql", "kill_debezium", "kill_broker"]
 LARGE_TRANSACTION_CHANGE_COUNT = 150_000
 SLOW_DISK_DELAY = "400ms"
 SLOW_DISK_SECONDS = 30
+PARTITION_SECONDS = 6
+INDEXED_COLUMNS = ["revision", "note"]
 
 
 def read_thread_name(directory):
@@ -57,9 +90,9 @@ def read_thread_name(directory):
 
 
 class Scenario:
-    def __init__(self, options, cluster, events, command_pipes, postgres_servers):
+    def __init__(self, options, cluster, events, command_pipes, database_servers, kafka, network):
         self.options, self.cluster, self.events, self.command_pipes = options, cluster, events, command_pipes
-        self.postgres_servers = postgres_servers
+        self.database_servers, self.kafka, self.network = database_servers, kafka, network
         self.sources = options.pushed_source_names
         self.unused_node_id = None  # A node that gets none of the scenario's own statements.
         self.random = random.Random(options.seed)
@@ -84,9 +117,23 @@ class Scenario:
             return connection.fetch_rows(sql)
 
     def create_schema(self):
+        def create_source(source):
+            with SqlConnection(self.choose_node()) as connection:
+                reply = connection.execute_sql(f"CREATE SOURCE {source} {self.database_servers[source].source_clause}")
+            if reply.sqlstate and f"{source}.transaction does not exist" not in reply.message:
+                raise RuntimeError(f"CREATE SOURCE {source} failed with sqlstate={reply.sqlstate}: {reply.message}")
+            return not reply.sqlstate
+
         self.fetch_rows(SCHEMA + "".join(f"; CREATE SOURCE {source}" for source in self.sources))
-        for source, server in self.postgres_servers.items():
-            self.fetch_rows(f"CREATE SOURCE {source} FROM POSTGRES '{server.url}' PUBLICATION 'mirror'")
+        if self.options.indexes:
+            self.create_indexes()
+        if self.options.writable_tables:
+            self.fetch_rows(WORKSPACE_SCHEMA)
+        for source in self.database_servers:
+            wait_until(lambda: create_source(source), f"topics of source={source}", interval_seconds=1)
+
+    def create_indexes(self):
+        self.fetch_rows(";".join(f"CREATE INDEX account_{name} ON account ({name})" for name in INDEXED_COLUMNS))
 
     def choose_leader(self, sources=None):
         """Returns one of sources, or of all modelled sources, and the node that leads it."""
@@ -143,12 +190,13 @@ class Scenario:
         return byte_count
 
     def record_memory(self):
-        for node in self.cluster.nodes:
-            self.events.append_event("memory", node=node["id"], anonymous_bytes=read_anonymous_bytes(node) or 0)
+        for node in self.cluster.nodes + self.cluster.workers:
+            fields = {"anonymous_bytes": read_anonymous_bytes(node) or 0, "bound_bytes": node["memory_bytes"]}
+            self.events.append_event("memory", node=node["id"], **fields)
 
     def record_progress(self):
         """Records the cluster's own counters. They give the applied rate, and the memory of other machines' nodes."""
-        sql = "SELECT name, leader_node_id, change_count, anomaly_count FROM system.sources"
+        sql = "SELECT name, leader_node_id, change_count, anomaly_count, lag_ms FROM system.sources"
         try:
             with SqlConnection(random.choice(self.cluster.nodes)) as connection:
                 self.events.append_event("progress", rows=connection.fetch_rows(sql))
@@ -182,6 +230,15 @@ class Scenario:
                 anomaly_count=anomaly_count,
             )
 
+    def read_stored_results(self):
+        """Reads the writable tables and the named snapshots on every node, after their clients have stopped."""
+        for node in self.cluster.nodes:
+            with self.open_session("stored_results", node) as session:
+                if self.options.writable_tables:
+                    read_entries(session)
+                if self.options.named_snapshots:
+                    read_named_snapshots(session, self.options.record_directory)
+
     def kill_senders(self):
         """Returns each source's acknowledged watermark."""
         return {source: self.call_sender(source, "kill_ingest") for source in self.sources}
@@ -197,11 +254,16 @@ class Scenario:
     def back_up_disks(self):
         if not any("old_disk" in fault for fault in self.options.faults):
             return
-        for node in self.cluster.nodes:
+        # Under the background load every node leads sources, and each copy takes gigabytes.
+        for node in self.cluster.nodes[: 1 if self.options.background_rate else None]:
             if not self.get_backup_directory(node).exists():
                 with self.pause_nodes([node]):
                     shutil.copytree(node["data_directory"], self.get_backup_directory(node))
                 self.wait_for_recovery()
+
+    def choose_old_disk_node(self):
+        node = self.choose_leader()[1]
+        return node if self.get_backup_directory(node).exists() else self.cluster.nodes[0]
 
     def restore_disk(self, node):
         shutil.rmtree(node["data_directory"])
@@ -259,12 +321,75 @@ class Scenario:
         self.cluster.store.process.send_signal(signal.SIGCONT)
         self.events.append_event("store_outage", start_time=start_time)
 
+    def restart_local_leader(self, source):
+        return nullcontext() if self.options.server else self.restart_nodes([self.choose_leader([source])[1]])
+
+    def kill_database(self, sources):
+        """Crashes a database server and the node that reads its log."""
+        source = self.random.choice(sources)
+        self.database_servers[source].kill_server()
+        with self.restart_local_leader(source):
+            self.database_servers[source].start_server()
+
     def kill_postgres(self):
-        """Crashes a PostgreSQL server and the node that reads its WAL."""
-        source, node = self.choose_leader(self.options.postgres_source_names)
-        self.postgres_servers[source].kill_server()
-        with self.restart_nodes([node]):
-            self.postgres_servers[source].start_server()
+        self.kill_database(self.options.postgres_source_names)
+
+    def kill_mysql(self):
+        self.kill_database(self.options.mysql_source_names)
+
+    def kill_debezium(self):
+        """Debezium repeats the records since its last stored offset, while a source's connector restarts."""
+        self.kafka.kill_process("debezium")
+        with self.restart_local_leader(self.random.choice(self.options.kafka_source_names)):
+            self.kafka.start_debezium()
+
+    def kill_broker(self):
+        self.kafka.kill_process("broker")
+        self.kafka.start_broker()
+
+    def kill_worker(self):
+        """The worker returns with an empty disk."""
+        worker = self.random.choice(self.cluster.workers)
+        with self.restart_nodes([worker]):
+            shutil.rmtree(worker["data_directory"])
+
+    def pause_worker(self):
+        with self.pause_nodes([self.random.choice(self.cluster.workers)]):
+            time.sleep(4)
+
+    def recreate_indexes(self):
+        self.fetch_rows(";".join(f"DROP INDEX account_{name}" for name in INDEXED_COLUMNS))
+        self.create_indexes()
+
+    def cut_off_nodes(self, nodes, selectors):
+        for node in nodes:
+            self.events.append_event("outage", node=node["id"], is_pause=True)
+        with self.network.drop_packets(selectors):
+            time.sleep(PARTITION_SECONDS)
+
+    def cut_off_leader(self):
+        node, start_time = self.choose_leader()[1], get_time()
+        self.cut_off_nodes([node], select_all_but_clients(node))
+        self.events.append_event("store_outage", start_time=start_time, node=node["id"])
+
+    def cut_off_from_peers(self):
+        """The former leader still reaches its senders, its databases and the object store."""
+        node = self.choose_leader(self.options.database_source_names)[1]
+        self.cut_off_nodes([node], select_links(node, self.cluster.nodes + self.cluster.workers))
+
+    def cut_one_link(self):
+        node = self.choose_leader()[1]
+        peer = self.random.choice([peer for peer in self.cluster.nodes if peer is not node])
+        self.cut_off_nodes([node, peer], select_links(node, [peer]))
+
+    def cut_off_worker(self):
+        worker = self.random.choice(self.cluster.workers)
+        self.cut_off_nodes([worker], select_all_but_clients(worker))
+
+    def cut_off_from_store(self):
+        node, start_time = self.choose_leader()[1], get_time()
+        self.cut_off_nodes([], select_port(node, self.cluster.store.port))
+        self.events.append_event("store_outage", start_time=start_time, node=node["id"])
 
     def kill_two_nodes(self):
         with self.restart_nodes(self.random.sample(self.cluster.nodes, 2)):
@@ -281,7 +406,7 @@ class Scenario:
             os.mkdir(node["data_directory"])
 
     def old_disk(self):
-        node = self.choose_leader()[1]
+        node = self.choose_old_disk_node()
         with self.restart_nodes([node]):
             self.restore_disk(node)
 
@@ -306,7 +431,7 @@ class Scenario:
         self.verify_saved_state(watermarks)
 
     def kill_all_with_old_disk(self):
-        self.kill_all(self.choose_leader()[1])
+        self.kill_all(self.choose_old_disk_node())
 
     def kill_leader_and_sender(self):
         source, node = self.choose_leader(self.sources)
@@ -335,7 +460,7 @@ class Scenario:
 
     def reload_table(self):
         self.call_sender(self.sources[0], "call_generator", "queue_tag_truncate")
-        for source in self.postgres_servers:
+        for source in self.options.direct_source_names:
             self.call_sender(source, "call_generator", "queue_tag_reload")
             self.fetch_rows(f"ALTER SOURCE {source} RELOAD TABLE tag")
         for source in self.sources[1:]:
@@ -354,19 +479,21 @@ class Scenario:
         if not self.has_priority_column:
             self.fetch_rows("ALTER TABLE account ADD COLUMN priority integer DEFAULT 5")
             self.has_priority_column = True
-            for server in self.postgres_servers.values():
-                with SqlConnection(server.address) as connection:
+            for source in self.options.direct_source_names:
+                with self.database_servers[source].open_connection() as connection:
                     connection.fetch_rows("ALTER TABLE account ADD COLUMN priority integer DEFAULT 5")
-            for source in self.options.source_names:
+            for source in self.sources + self.options.direct_source_names:
                 self.call_sender(source, "enable_priority_column")
             self.fetch_rows("ALTER TABLE account ALTER COLUMN revision TYPE bigint")
         # These names are reused, and no sender's log has their earlier columns.
-        declarations = "".join(f", SET SOURCE {source} MIGRATED AT SEQUENCE 1" for source in self.options.source_names)
+        declarations = "".join(f", SET SOURCE {source} MIGRATED AT SEQUENCE 1" for source in self.sources)
         for default_value in self.random.sample(range(1_000), 3):
             self.fetch_rows(f"ALTER TABLE account ADD COLUMN added integer DEFAULT {default_value}{declarations}")
             time.sleep(0.3)
             self.fetch_rows(f"ALTER TABLE account RENAME COLUMN added TO renamed{declarations}")
             with self.open_session("definition") as session:
+                # A Kafka source gets a new column only with a new snapshot.
+                session.change_settings(excluded_sources=",".join(self.options.kafka_source_names))
                 session.run_query("added_column_count", default_value)
                 session.run_query("priority_total")
             self.fetch_rows("ALTER TABLE account DROP COLUMN renamed")

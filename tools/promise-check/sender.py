@@ -28,8 +28,8 @@ class Sender:
         self.arguments = ["ingest", "--servers", ingest_servers, "--source", source, *options.tls_arguments]
         self.changes_per_second = options.rate / len(options.source_names)
         self.command_pipe = command_pipe
-        is_postgres = source in options.postgres_source_names
-        row_count = options.postgres_rows if is_postgres else options.rows // options.sources
+        is_database = source in options.database_source_names
+        row_count = options.database_rows if is_database else options.rows // options.sources
         self.generator = ChangeGenerator(f"{options.seed}/{source}", row_count)
         self.events = EventLog(options.record_directory, source)
         self.change_log = open(get_change_log_path(options.record_directory, source), "a+b", buffering=0)
