@@ -45,7 +45,7 @@ class DatabaseWriter(Sender):
         super().__init__(source, options, "", command_pipe)
         self.server = server
         self.connection = server.open_connection()
-        self.is_kafka_source = source in options.kafka_source_names
+        self.writes_heartbeats = source.startswith("kafka_mysql")
         self.commit_time = 0
 
     def reopen_connection(self):
@@ -83,8 +83,8 @@ class DatabaseWriter(Sender):
         self.change_log.write("".join(json.dumps(record) + "\n" for record in [begin, *changes, commit]).encode())
 
     def commit_heartbeat(self):
-        """Only a commit advances a Kafka source's watermark."""
-        if self.is_kafka_source and get_time() > self.commit_time + HEARTBEAT_INTERVAL_MICROSECONDS:
+        """Only a commit advances a Kafka source's watermark. For PostgreSQL, Debezium commits them."""
+        if self.writes_heartbeats and get_time() > self.commit_time + HEARTBEAT_INTERVAL_MICROSECONDS:
             self.execute_statements(HEARTBEAT_SQL)
             self.commit_time = get_time()
 
@@ -103,6 +103,6 @@ class DatabaseWriter(Sender):
 
     def finish_input(self):
         self.is_finished, end_time = True, get_time()
-        while self.is_kafka_source and self.commit_time < end_time + 3 * HEARTBEAT_INTERVAL_MICROSECONDS:
+        while self.writes_heartbeats and self.commit_time < end_time + 3 * HEARTBEAT_INTERVAL_MICROSECONDS:
             self.commit_heartbeat()
         return end_time

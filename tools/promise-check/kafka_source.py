@@ -1,6 +1,8 @@
 """A Kafka broker, and a Kafka Connect worker with one Debezium connector per source. Topics have three partitions."""
 
+import re
 import subprocess
+from pathlib import Path
 
 from database_writer import HEARTBEAT_TABLE_SQL
 from local_cluster import is_listening, wait_until
@@ -21,6 +23,12 @@ CONNECTOR_SETTINGS = {
     "topic.creation.ordered.include": ".*[.]transaction",
     "topic.creation.ordered.partitions": 1,
 }
+
+
+def read_heartbeat_settings():
+    """Returns the manual's settings for PostgreSQL, so that the check tests them too."""
+    page = (Path(__file__).resolve().parents[2] / "docs/kafka.md").read_text().replace("\\\n", "")
+    return dict(re.findall(r"^(heartbeat\.[a-z.]+)=(.*)", page, re.MULTILINE))
 
 
 class KafkaServers:
@@ -59,11 +67,15 @@ class KafkaServers:
         self.write_properties("worker", worker_settings)
         for source in self.sources:
             server = database_servers[source]
-            with server.open_connection() as connection:
-                connection.fetch_rows(HEARTBEAT_TABLE_SQL)
+            server.source_clause = f"FROM KAFKA 'kafka://{address}/{source}'"
+            if "mysql" in source:
+                with server.open_connection() as connection:
+                    connection.fetch_rows(HEARTBEAT_TABLE_SQL)
+                server.source_clause += " WITH (excluded_tables = 'heartbeat')"
+            else:
+                server.debezium_settings |= read_heartbeat_settings()
             names = {"name": source, "topic.prefix": source, "database.hostname": self.host, "database.port": server.port}
             self.write_properties(source, names | CONNECTOR_SETTINGS | server.debezium_settings)
-            server.source_clause = f"FROM KAFKA 'kafka://{address}/{source}' WITH (excluded_tables = 'heartbeat')"
         exit_stack.callback(lambda: [self.kill_process(name) for name in list(self.processes)])
         self.start_process("format", "kafka.tools.StorageTool", "format", "-t", "A" * 21 + "g", "-c", "broker.properties")
         self.processes.pop("format").wait()
