@@ -300,3 +300,11 @@ load began. Lag grew past 130 s. None of its 15,346 answers was wrong.
 The nodes closed a replication connection 191 times because its queue was full, and sealed 551 epochs. By reading, the send windows are per
 source, so those of 52 sources can exceed one connection's queue. Each overflow then discards the queue, which is sent again. A window
 per peer is the first thing to try.
+
+## Release 0.5.0
+
+### The question for several machines
+
+Two runs at 3.5 million changes a second on 32 cores were aborted, because the busiest source never caught up after a fault. The nodes, the generator, SeaweedFS,
+four databases and Kafka had saturated the cores and the one disk. Does a cluster with spare capacity keep every promise at that rate, through real partitions and
+power losses?

@@ -40,11 +40,9 @@ def add_external_faults(path, events):
         events.append(
             {"type": "phase", "name": name, "start_time": start_time, "time": min(recovery_times, default=last_time)}
         )
-        if effect == "store_outage":
-            events.append({"type": "store_outage", "start_time": start_time, "time": end_time})
-        for node_id in map(int, node_ids.split()):
-            if effect == "slow_disk":
-                events.append({"type": "slow_disk", "node": node_id, "start_time": start_time, "time": end_time})
+        for node_id in [int(text) for text in node_ids.split()] or [None]:
+            if effect in ["slow_disk", "store_outage"]:
+                events.append({"type": effect, "node": node_id, "start_time": start_time, "time": end_time})
             elif effect != "none":
                 is_pause = {"crash": False, "unreachable": True}[effect]
                 events.append({"type": "outage", "node": node_id, "is_pause": is_pause, "time": start_time})

@@ -114,6 +114,15 @@ class History:
         )
         return [outage for outage in self.events["outage"] if recovery_time < outage["time"] <= end_time]
 
+    def get_reloaded_kafka_sources(self, event):
+        """Returns the sources that got a new snapshot from Debezium in one of the event's phases."""
+        return [
+            source
+            for repair in self.events["new_snapshot"]
+            if set(self.get_phase_names(repair)) & set(self.get_phase_names(event))
+            for source in repair["errors"]
+        ]
+
     def get_phase_names(self, event):
         """Returns the phases that overlap the event, from the start of its query or transaction to its reply."""
         start_time = get_start_time(event)

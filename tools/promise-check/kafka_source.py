@@ -36,7 +36,7 @@ class KafkaServers:
         self.installation = options.kafka
         self.directory = options.record_directory / "data/kafka"
         self.directory.mkdir(parents=True)
-        self.sources, self.processes = options.kafka_source_names, {}
+        self.connector_settings, self.processes = {}, {}
         self.host, self.port = options.host, options.base_port + KAFKA_PORT_OFFSET
         address, controller_address = f"{self.host}:{self.port}", f"127.0.0.1:{self.port + 1}"
         broker_settings = {
@@ -65,7 +65,7 @@ class KafkaServers:
         }
         self.write_properties("broker", broker_settings)
         self.write_properties("worker", worker_settings)
-        for source in self.sources:
+        for source in options.kafka_source_names:
             server = database_servers[source]
             server.source_clause = f"FROM KAFKA 'kafka://{address}/{source}'"
             if "mysql" in source:
@@ -75,7 +75,7 @@ class KafkaServers:
             else:
                 server.debezium_settings |= read_heartbeat_settings()
             names = {"name": source, "topic.prefix": source, "database.hostname": self.host, "database.port": server.port}
-            self.write_properties(source, names | CONNECTOR_SETTINGS | server.debezium_settings)
+            self.connector_settings[source] = names | CONNECTOR_SETTINGS | server.debezium_settings
         exit_stack.callback(lambda: [self.kill_process(name) for name in list(self.processes)])
         self.start_process("format", "kafka.tools.StorageTool", "format", "-t", "A" * 21 + "g", "-c", "broker.properties")
         self.processes.pop("format").wait()
@@ -98,6 +98,9 @@ class KafkaServers:
         self.start_process("broker", "kafka.Kafka", "broker.properties")
         wait_until(lambda: is_listening({"host": self.host, "sql_port": self.port}), "start of the Kafka broker")
 
-    def start_debezium(self):
-        file_names = [f"{name}.properties" for name in ["worker", *self.sources]]
+    def start_debezium(self, new_snapshot_sources=()):
+        for source, settings in self.connector_settings.items():
+            mode = "always" if source in new_snapshot_sources else "initial"
+            self.write_properties(source, settings | {"snapshot.mode": mode})
+        file_names = [f"{name}.properties" for name in ["worker", *self.connector_settings]]
         self.start_process("debezium", "org.apache.kafka.connect.cli.ConnectStandalone", *file_names)

@@ -247,12 +247,15 @@ def get_allowed_sqlstates(history, event):
         for outage in history.events["store_outage"]
     ):
         allowed.add("58030")  # See "The object store is down" in docs/operations.md.
+    if any(source in event["message"] for source in history.get_reloaded_kafka_sources(event)):
+        allowed.add("55000")
     if event["sqlstate"] == "57014" and awaits_minimum_timestamp(history, event):
         allowed.add("57014")
     if event["role"] == "table_writer":
         allowed |= {"40001"} | ({"08007"} if "58030" in allowed else set())
     if snapshot := history.named_snapshots.get(event.get("settings", {}).get("snapshot_name")):
-        if "load" in event["message"] and {"initial_load", "reload_table"} & set(history.get_phase_names(snapshot)):
+        is_during_load = {"initial_load", "reload_table"} & set(history.get_phase_names(snapshot))
+        if "load" in event["message"] and (is_during_load or history.get_reloaded_kafka_sources(snapshot)):
             allowed.add("55000")
         if any(drop["name"] == snapshot["name"] and drop["time"] < event["time"] for drop in history.events["snapshot_drop"]):
             allowed.add("42704")

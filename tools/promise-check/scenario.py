@@ -342,10 +342,28 @@ class Scenario:
         self.kafka.kill_process("debezium")
         with self.restart_local_leader(self.random.choice(self.options.kafka_source_names)):
             self.kafka.start_debezium()
+        self.repair_kafka_sources()
 
     def kill_broker(self):
         self.kafka.kill_process("broker")
         self.kafka.start_broker()
+        self.repair_kafka_sources()
+
+    def repair_kafka_sources(self):
+        """Follows docs/kafka.md if Debezium has skipped part of a transaction at its restart."""
+        errors, start_time = {}, get_time()
+
+        def is_decided():
+            sql = f"SELECT name, error, watermark_micros > {start_time} FROM system.sources WHERE name LIKE 'kafka%'"
+            rows = self.fetch_rows(sql)
+            errors.update({source: error for source, error, _ in rows if "snapshot.mode=always" in (error or "")})
+            return all(source in errors or is_current == "t" for source, _, is_current in rows)
+
+        wait_until(is_decided, "progress or error of each Kafka source", self.options.recovery_timeout, 0.5)
+        if errors:
+            self.events.append_event("new_snapshot", errors=errors)
+            self.kafka.kill_process("debezium")
+            self.kafka.start_debezium(errors)
 
     def kill_worker(self):
         """The worker returns with an empty disk."""
