@@ -10,7 +10,14 @@ from pathlib import Path
 from event_log import read_events
 from history import History, replay_sources
 from mutations import create_replacements
-from promises import CHECKS, FULL_RUN_CHECKS, get_percentile, measure_healthy_lag, measure_slow_disk_lag
+from promises import (
+    CHECKS,
+    FULL_RUN_CHECKS,
+    check_exact_prefix,
+    get_percentile,
+    measure_healthy_lag,
+    measure_slow_disk_lag,
+)
 
 PRINTED_VIOLATION_COUNT = 3
 
@@ -66,6 +73,7 @@ def print_summary(history):
     print(f"highest disk use={max((event['byte_count'] for event in history.events['disk']), default=0) >> 20} MiB")
     series = list(zip(["healthy lag", "the generator's part"], measure_healthy_lag(history)))
     series += [("healthy lag without Kafka sources", measure_healthy_lag(history, "direct_probe")[0])]
+    series += [("healthy lag of pushed sources", measure_healthy_lag(history, "pushed_probe")[0])]
     series += [("slow disk lag", measure_slow_disk_lag(history, fault)) for fault in history.events["slow_disk"]]
     for name, lags in series:
         if lags:
@@ -88,7 +96,10 @@ def run_checks(checks, history):
 def run_mutations(events, replays, replacements):
     failure_count = 0
     for description, check, index, replacement in replacements:
-        _, violations = find_violations(check, History([*events[:index], replacement, *events[index + 1 :]], replays))
+        history = History([*events[:index], replacement, *events[index + 1 :]], replays)
+        if check is check_exact_prefix:  # It is slow, and judges each answer by itself.
+            history.snapshot_answers = [query for query in history.snapshot_answers if query is replacement]
+        _, violations = find_violations(check, history)
         is_detected = any(event is replacement for event, _ in violations)
         print(f"{'ok  ' if is_detected else 'FAIL'} {check.__name__} must detect {description}")
         failure_count += not is_detected

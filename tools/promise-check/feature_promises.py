@@ -21,10 +21,12 @@ def check_writable_tables(history):
         if read["sqlstate"]:
             continue
         entry_counts = {int(write_id): int(count) for write_id, count in read["rows"]}
+        required_ids = {write_id for write_id, time in visible_times.items() if time < read["send_time"]}
+        allowed_ids = {write_id for write_id, time in commit_times.items() if time <= read["time"]}
         violations = {
-            "missing": [id for id, time in visible_times.items() if time < read["send_time"] and id not in entry_counts],
-            "uncommitted": [id for id in entry_counts if commit_times.get(id, math.inf) > read["time"]],
-            "partial": [id for id, count in entry_counts.items() if count != ENTRIES_PER_WRITE],
+            "missing": required_ids - entry_counts.keys(),
+            "uncommitted": entry_counts.keys() - allowed_ids,
+            "partial": [write_id for write_id, count in entry_counts.items() if count != ENTRIES_PER_WRITE],
             "head_count_difference": read["head_count"] - len(entry_counts),
         }
         yield read, ", ".join(f"{name}={value}" for name, value in violations.items() if value)

@@ -8,6 +8,7 @@ from database_writer import HEARTBEAT_TABLE_SQL
 from local_cluster import is_listening, wait_until
 
 KAFKA_PORT_OFFSET = 76
+CLUSTER_ID = "AAAAAAAAAAAAAAAAAAAAAg"
 # These follow "Settings" in docs/kafka.md.
 CONNECTOR_SETTINGS = {
     "provide.transaction.metadata": "true",
@@ -74,15 +75,17 @@ class KafkaServers:
                 server.source_clause += " WITH (excluded_tables = 'heartbeat')"
             else:
                 server.debezium_settings |= read_heartbeat_settings()
-            names = {"name": source, "topic.prefix": source, "database.hostname": self.host, "database.port": server.port}
+            names = {"name": source, "topic.prefix": source}
+            names |= {"database.hostname": self.host, "database.port": server.port}
             self.connector_settings[source] = names | CONNECTOR_SETTINGS | server.debezium_settings
         exit_stack.callback(lambda: [self.kill_process(name) for name in list(self.processes)])
-        self.start_process("format", "kafka.tools.StorageTool", "format", "-t", "A" * 21 + "g", "-c", "broker.properties")
+        self.start_process("format", "kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", "broker.properties")
         self.processes.pop("format").wait()
         self.start_broker()
 
     def write_properties(self, name, settings):
-        (self.directory / f"{name}.properties").write_text("".join(f"{k}={v}\n" for k, v in settings.items()))
+        lines = [f"{key}={value}\n" for key, value in settings.items()]
+        (self.directory / f"{name}.properties").write_text("".join(lines))
 
     def start_process(self, name, *arguments):
         with open(self.directory.parents[1] / f"kafka-{name}.log", "a") as log:

@@ -151,11 +151,11 @@ FEATURE_MUTATIONS = {
             ("a write that is visible before its COMMIT", lambda e: {"send_time": 0, "time": 0}),
         ]
     ]
-    + [("a wrong saved result", promises.check_exact_prefix, select_answers(role="table_writer"), increment_last_value)],
+    + [("a wrong saved row", promises.check_exact_prefix, select_answers(role="table_writer"), increment_last_value)],
     "named_snapshots": [
         (description, check, select_answers(role="stored_results", name="counters"), get_fields)
         for description, check, get_fields in [
-            ("a named snapshot at another time", feature_promises.check_named_snapshots, lambda e: shift_snapshot(e, 1)),
+            ("a moved named snapshot", feature_promises.check_named_snapshots, lambda e: shift_snapshot(e, 1)),
             ("a lost named snapshot", feature_promises.check_named_snapshots, lambda e: {"sqlstate": "42704"}),
             ("a changed named snapshot", promises.check_exact_prefix, increment_last_value),
         ]
@@ -171,7 +171,8 @@ FEATURE_COVERAGE_MUTATION = (
 
 def create_source_mutation(source):
     def decrement_counter(query):
-        return {"rows": [[*row[:2], str(int(row[2]) - 2)] if row[:2] == [source, "0"] else row for row in query["rows"]]}
+        rows = [[*row[:2], str(int(row[2]) - 2)] if row[:2] == [source, "0"] else row for row in query["rows"]]
+        return {"rows": rows}
 
     return f"an old counter of {source}", promises.check_exact_prefix, select_answers(role="probe"), decrement_counter
 

@@ -11,9 +11,9 @@ from sql_connection import CONNECTION_LOST, Reply, SqlConnection
 
 # The faults end processes and keep the page cache, so commits survive them without fsync.
 SERVER_OPTIONS = """--socket=mysql.sock --mysqlx=OFF --skip-name-resolve --performance-schema=OFF --gtid-mode=ON
---enforce-gtid-consistency=ON --binlog-row-metadata=FULL --character-set-server=utf8mb4 --collation-server=utf8mb4_0900_bin
+--enforce-gtid-consistency=ON --binlog-row-metadata=FULL --character-set-server=utf8mb4
 --sync-binlog=0 --innodb-flush-log-at-trx-commit=2 --innodb-flush-method=nosync --innodb-doublewrite=OFF
---innodb-use-native-aio=OFF --default-time-zone=+00:00""".split()
+--innodb-use-native-aio=OFF --collation-server=utf8mb4_0900_bin --default-time-zone=+00:00""".split()
 INITIAL_SQL = """CREATE DATABASE shop;
 CREATE USER writer;
 GRANT ALL ON shop.* TO writer;

@@ -14,10 +14,6 @@ def get_group_id(node):
     return FIRST_GROUP_ID + node["id"]
 
 
-def format_ports(ports):
-    return "{" + ", ".join(map(str, ports)) + "}"
-
-
 class PrivateNetwork:
     """Moves this thread, and its later threads and processes, to a namespace that has only a loopback interface."""
 
@@ -43,24 +39,3 @@ class PrivateNetwork:
                 raise RuntimeError(f"no packet matched selectors={selectors}")
         finally:
             subprocess.run(["nft", f"delete table {TABLE_NAME}"], check=True)
-
-
-def select_all_but_clients(node):
-    """SQL and HTTP clients still reach the node, so that they can see a stale answer."""
-    client_ports = format_ports([node["sql_port"], node["http_port"]])
-    return [
-        f"meta skgid {get_group_id(node)} tcp sport != {client_ports}",
-        f"tcp dport {format_ports([node['ingest_port'], node['peer_port']])}",
-    ]
-
-
-def select_links(node, peers):
-    return [
-        f"meta skgid {get_group_id(client)} tcp dport {server['peer_port']}"
-        for peer in peers
-        for client, server in [(node, peer), (peer, node)]
-    ]
-
-
-def select_port(node, port):
-    return [f"meta skgid {get_group_id(node)} tcp dport {port}"]

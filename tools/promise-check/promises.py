@@ -101,7 +101,7 @@ def check_exactly_once(history):
             and f"expected sequence and anomalies={expected}",
         )
     for event in history.events["progress"]:
-        sources = [name for name, _, _, count, _ in event["rows"] if not name.startswith("modelled") and int(count or 0)]
+        sources = [name for name, _, _, count, _ in event["rows"] if "modelled" not in name and int(count or 0)]
         yield event, sources and f"anomalies in sources={sources}"
 
 
@@ -210,7 +210,7 @@ def is_corrupt_read(history, event):
 
 
 def awaits_minimum_timestamp(history, event):
-    """Returns whether its node's probes were still before the query's min_snapshot_timestamp a second before its end."""
+    """Returns whether no probe on the query's node had reached min_snapshot_timestamp a second before the error."""
     minimum = event.get("settings", {}).get("min_snapshot_timestamp")
     return minimum and not any(
         (probe["role"], probe["node"]) == ("probe", event["node"])
@@ -257,7 +257,8 @@ def get_allowed_sqlstates(history, event):
         is_during_load = {"initial_load", "reload_table"} & set(history.get_phase_names(snapshot))
         if "load" in event["message"] and (is_during_load or history.get_reloaded_kafka_sources(snapshot)):
             allowed.add("55000")
-        if any(drop["name"] == snapshot["name"] and drop["time"] < event["time"] for drop in history.events["snapshot_drop"]):
+        drops = history.events["snapshot_drop"]
+        if any(drop["name"] == snapshot["name"] and drop["time"] < event["time"] for drop in drops):
             allowed.add("42704")
     if any(name.startswith("corrupt_") for name in phase_names) and is_corrupt_read(history, event):
         allowed.add("XX001")

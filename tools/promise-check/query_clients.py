@@ -123,6 +123,10 @@ class QueryClient:
         session.change_settings(excluded_sources=",".join(self.options.kafka_source_names))
         return self.run_probe_step(session)
 
+    def run_pushed_probe_step(self, session):
+        session.change_settings(excluded_sources=",".join(self.options.database_source_names))
+        return self.run_probe_step(session)
+
     def run_index_step(self, session):
         """Looks up the revisions of the newest transactions, or of any."""
         sequences = [int(value) for _, counter_id, value in session.run_query("counters").rows if counter_id == "0"]
@@ -194,7 +198,9 @@ class QueryClient:
 
 def run_clients(client_class, roles, client_count, options, stop_event):
     events = EventLog(options.record_directory, "-".join(roles))
-    clients = [client_class(role, index, options, events, stop_event) for role in roles for index in range(client_count)]
+    clients = [
+        client_class(role, index, options, events, stop_event) for role in roles for index in range(client_count)
+    ]
     threading.excepthook = lambda _: events.append_event("aborted", message=traceback.format_exc())
     threads = [threading.Thread(target=client.run_loop, daemon=True) for client in clients]
     for thread in threads:

@@ -6,79 +6,23 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from pathlib import Path
 
 from change_generator import SCHEMA, TEMPORARY_SOURCE
+from connector_faults import ConnectorFaults
 from corruption import corrupt_account_files, invert_bytes
 from event_log import get_time
 from local_cluster import has_exited, is_ready, read_anonymous_bytes, wait_until
-from partitions import select_all_but_clients, select_links, select_port
+from partition_faults import PartitionFaults
 from query_clients import RecordedSession
 from snapshot_clients import read_named_snapshots
 from sql_connection import SqlConnection
 from workspace_clients import WORKSPACE_SCHEMA, read_entries
 
-FAULTS = [
-    "alter_table",
-    "kill_leader",
-    "pause_leader",
-    "slow_disk",
-    "pause_store",
-    "kill_postgres",
-    "cut_off_leader",
-    "kill_mysql",
-    "kill_worker",
-    "kill_debezium",
-    "cut_off_from_peers",
-    "pause_worker",
-    "kill_broker",
-    "cut_one_link",
-    "recreate_indexes",
-    "cut_off_worker",
-    "cut_off_from_store",
-    "empty_disk",
-    "fail_transactions",
-    "kill_all",
-    "reload_table",
-    "old_disk",
-    "kill_in_large_transaction",
-    "stop_source",
-    "corrupt_log",
-    "restart_gracefully",
-    "kill_leader_and_sender",
-    "kill_two_nodes",
-    "pause_two_nodes",
-    "add_and_drop_source",
-    "corrupt_whole_files",
-    "corrupt_one_block",
-    "add_node",
-    "alter_table",
-    "kill_leader",
-    "kill_all_with_old_disk",
-]
-REQUIRED_OPTIONS = {
-    "pause_store": ["weed"],
-    "kill_postgres": ["postgres_bin"],
-    "kill_mysql": ["mysqld"],
-    "kill_debezium": ["kafka"],
-    "kill_broker": ["kafka"],
-    "kill_worker": ["scan_workers"],
-    "pause_worker": ["scan_workers"],
-    "recreate_indexes": ["indexes"],
-    "cut_off_leader": ["partitions"],
-    "cut_off_from_peers": ["partitions"],
-    "cut_one_link": ["partitions"],
-    "cut_off_worker": ["partitions", "scan_workers"],
-    "cut_off_from_store": ["partitions", "weed"],
-}
-# These need no access to the nodes.
-CLIENT_FAULTS = ["alter_table", "fail_transactions", "reload_table", "recreate_indexes"]
-CLIENT_FAULTS += ["kill_postgres", "kill_mysql", "kill_debezium", "kill_broker"]
 LARGE_TRANSACTION_CHANGE_COUNT = 150_000
 SLOW_DISK_DELAY = "400ms"
 SLOW_DISK_SECONDS = 30
-PARTITION_SECONDS = 6
 INDEXED_COLUMNS = ["revision", "note"]
 
 
@@ -89,7 +33,7 @@ def read_thread_name(directory):
         return ""  # The thread has ended.
 
 
-class Scenario:
+class Scenario(ConnectorFaults, PartitionFaults):
     def __init__(self, options, cluster, events, command_pipes, database_servers, kafka, network):
         self.options, self.cluster, self.events, self.command_pipes = options, cluster, events, command_pipes
         self.database_servers, self.kafka, self.network = database_servers, kafka, network
@@ -321,50 +265,6 @@ class Scenario:
         self.cluster.store.process.send_signal(signal.SIGCONT)
         self.events.append_event("store_outage", start_time=start_time)
 
-    def restart_local_leader(self, source):
-        return nullcontext() if self.options.server else self.restart_nodes([self.choose_leader([source])[1]])
-
-    def kill_database(self, sources):
-        """Crashes a database server and the node that reads its log."""
-        source = self.random.choice(sources)
-        self.database_servers[source].kill_server()
-        with self.restart_local_leader(source):
-            self.database_servers[source].start_server()
-
-    def kill_postgres(self):
-        self.kill_database(self.options.postgres_source_names)
-
-    def kill_mysql(self):
-        self.kill_database(self.options.mysql_source_names)
-
-    def kill_debezium(self):
-        """Debezium repeats the records since its last stored offset, while a source's connector restarts."""
-        self.kafka.kill_process("debezium")
-        with self.restart_local_leader(self.random.choice(self.options.kafka_source_names)):
-            self.kafka.start_debezium()
-        self.repair_kafka_sources()
-
-    def kill_broker(self):
-        self.kafka.kill_process("broker")
-        self.kafka.start_broker()
-        self.repair_kafka_sources()
-
-    def repair_kafka_sources(self):
-        """Follows docs/kafka.md if Debezium has skipped part of a transaction at its restart."""
-        errors, start_time = {}, get_time()
-
-        def is_decided():
-            sql = f"SELECT name, error, watermark_micros > {start_time} FROM system.sources WHERE name LIKE 'kafka%'"
-            rows = self.fetch_rows(sql)
-            errors.update({source: error for source, error, _ in rows if "snapshot.mode=always" in (error or "")})
-            return all(source in errors or is_current == "t" for source, _, is_current in rows)
-
-        wait_until(is_decided, "progress or error of each Kafka source", self.options.recovery_timeout, 0.5)
-        if errors:
-            self.events.append_event("new_snapshot", errors=errors)
-            self.kafka.kill_process("debezium")
-            self.kafka.start_debezium(errors)
-
     def kill_worker(self):
         """The worker returns with an empty disk."""
         worker = self.random.choice(self.cluster.workers)
@@ -378,36 +278,6 @@ class Scenario:
     def recreate_indexes(self):
         self.fetch_rows(";".join(f"DROP INDEX account_{name}" for name in INDEXED_COLUMNS))
         self.create_indexes()
-
-    def cut_off_nodes(self, nodes, selectors):
-        for node in nodes:
-            self.events.append_event("outage", node=node["id"], is_pause=True)
-        with self.network.drop_packets(selectors):
-            time.sleep(PARTITION_SECONDS)
-
-    def cut_off_leader(self):
-        node, start_time = self.choose_leader()[1], get_time()
-        self.cut_off_nodes([node], select_all_but_clients(node))
-        self.events.append_event("store_outage", start_time=start_time, node=node["id"])
-
-    def cut_off_from_peers(self):
-        """The former leader still reaches its senders, its databases and the object store."""
-        node = self.choose_leader(self.options.database_source_names)[1]
-        self.cut_off_nodes([node], select_links(node, self.cluster.nodes + self.cluster.workers))
-
-    def cut_one_link(self):
-        node = self.choose_leader()[1]
-        peer = self.random.choice([peer for peer in self.cluster.nodes if peer is not node])
-        self.cut_off_nodes([node, peer], select_links(node, [peer]))
-
-    def cut_off_worker(self):
-        worker = self.random.choice(self.cluster.workers)
-        self.cut_off_nodes([worker], select_all_but_clients(worker))
-
-    def cut_off_from_store(self):
-        node, start_time = self.choose_leader()[1], get_time()
-        self.cut_off_nodes([], select_port(node, self.cluster.store.port))
-        self.events.append_event("store_outage", start_time=start_time, node=node["id"])
 
     def kill_two_nodes(self):
         with self.restart_nodes(self.random.sample(self.cluster.nodes, 2)):
