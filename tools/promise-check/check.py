@@ -56,9 +56,10 @@ def print_summary(history):
     print(f"changes={sum(replay.change_count for replay in replays)}")
     print("answers:", dict(Counter(query["name"] for query in history.answers)))
     print("background answers:", sum(not query["sqlstate"] for query in history.events["background_query"]))
-    for event_type in ["table_write", "table_read", "snapshot_command"]:
+    for event_type in filter(history.events.get, ["table_write", "table_read", "snapshot_command"]):
         print(f"{event_type} by SQLSTATE:", dict(Counter(event["sqlstate"] for event in history.events[event_type])))
-    print("named snapshots:", dict(Counter(event["state"] for event in history.events["named_snapshot"])))
+    if history.named_snapshots:
+        print("named snapshots:", dict(Counter(event["state"] for event in history.events["named_snapshot"])))
     for repair in history.events["new_snapshot"]:
         print("Kafka sources that needed a new snapshot:", repair["errors"])
     print("errors:", dict(Counter(query["sqlstate"] for query in history.events["query"] if query["sqlstate"])))
