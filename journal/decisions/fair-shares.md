@@ -30,6 +30,10 @@ not know what its client had seen, so it now asks its gateway, which starts the 
 
 The result takes at most 70% of the spill space that other roles leave. A larger one keeps its memory, and the other role goes on waiting.
 
+One of three later runs of the script waited 60 s for `json_agg`. A log of the next runs' waits showed a likely cause: on a `1g` node it needs 61 of 94 MiB, which is more than the
+joins held, so it could preempt none of them, and they overlapped for ever. A role's only query now preempts another's additional long ones. Reading also
+showed that a query that had been preempted once could never claim memory again. It now can, after 3 s for each of up to three preemptions.
+
 ## Steps
 
 One `1280m` node on 4 cores of a busy machine, 8 runs each, beside the 40 joins. Alone, the grouping took 0.3 to 0.45 s and `json_agg` 0.1 to 0.2 s.

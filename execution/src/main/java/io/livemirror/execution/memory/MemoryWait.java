@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Queries can wait for each other, also across nodes. So a wait preempts younger queries that use no CPU time. Age is the same on all
  *       nodes and survives a restart, so the oldest query of a cycle continues. One that cannot start again counts as the oldest.
  *   <li>Older queries that use no CPU time may be idle cursors, so they are asked to finish.
+ *   <li>A role's only query also preempts a smaller role's long queries, except the oldest. That role could otherwise overlap them for ever.
  * </ul>
  */
 public final class MemoryWait {
@@ -35,6 +36,7 @@ public final class MemoryWait {
     private static final long RESTART_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long DEADLOCK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long CLAIM_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
     /** The oldest query, once it has been preempted this often, keeps its memory unless it is in a deadlock, so that it finishes. */
     private static final int MAX_PREEMPTION_COUNT = 3;
@@ -97,9 +99,9 @@ public final class MemoryWait {
         long largestRoleBytes =
                 holders.stream().mapToLong(this::getRoleBytes).max().orElse(0);
         long requiredRoleBytes = pool.getOwnRoleBytes() + request.byteCount();
-        // Two queries that each need most of the memory would otherwise preempt each other in turn.
-        setClaim(largestRoleBytes > requiredRoleBytes
-                && (waiter == null || waiter.getOwner().preemptionCount() == 0));
+        // Two queries that each need most of the memory would preempt each other in turn, so a victim backs off.
+        int preemptionCount = waiter == null ? 0 : Math.min(waiter.getOwner().preemptionCount(), MAX_PREEMPTION_COUNT);
+        setClaim(largestRoleBytes > requiredRoleBytes && elapsedNanos >= preemptionCount * CLAIM_BACKOFF_NANOS);
         long missingBytes = fullPool.getReservedBytes()
                 + request.byteCount()
                 - fullPool.computeMaxBytes(request, 0)
@@ -129,12 +131,17 @@ public final class MemoryWait {
             // A cursor that was asked to finish uses CPU time, and needs the request again.
             victims.retainAll(holders);
             victims.forEach(holder -> holder.requestRelease(false));
+            boolean isOnlyQuery = waiter != null && getHeldBytes(waiter) >= 0.9 * (double) pool.getOwnRoleBytes();
+            Predicate<MemoryHolder> isAdditional =
+                    holder -> isOnlyQuery && sampledCostNanos.containsKey(holder) && hasOlderSibling(holder, holders);
             preemptYoungest(
                     candidates.stream()
-                            .filter(holder -> holder.getLocalCostNanos() == sampledCostNanos.getOrDefault(holder, -1L))
+                            .filter(isAdditional.or(
+                                    holder -> holder.getLocalCostNanos() == sampledCostNanos.getOrDefault(holder, -1L)))
                             .toList(),
                     missingBytes,
-                    holder -> waiter != null && (AGE_ORDER.compare(holder, waiter) > 0 || cannotRestart(waiter)));
+                    isAdditional.or(holder ->
+                            waiter != null && (AGE_ORDER.compare(holder, waiter) > 0 || cannotRestart(waiter))));
             sampledCostNanos =
                     holders.stream().collect(Collectors.toMap(holder -> holder, MemoryHolder::getLocalCostNanos));
             nextSampleNanos = elapsedNanos + DEADLOCK_INTERVAL_NANOS;
@@ -159,6 +166,12 @@ public final class MemoryWait {
             }
         }
         return true;
+    }
+
+    private static boolean hasOlderSibling(MemoryHolder holder, List<? extends MemoryHolder> holders) {
+        return holders.stream()
+                .anyMatch(other -> other.getOwner().share().roleId() == holder.getOwner().share().roleId()
+                        && AGE_ORDER.compare(other, holder) < 0);
     }
 
     private static boolean isReleasing(MemoryHolder holder) {

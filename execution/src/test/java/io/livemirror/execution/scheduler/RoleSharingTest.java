@@ -194,6 +194,34 @@ final class RoleSharingTest {
     }
 
     @Test
+    void onlyQueryOfLargerRolePreemptsAdditionalQueryOfSmallerOne() {
+        CompletableFuture<Void> oldestResult = startComputing(1, 0, 20);
+        CompletableFuture<Void> additionalResult = startComputing(1, 1, 15);
+        assertThat(startHolding(createTask(2), 65, _ -> {})).succeedsWithin(TIMEOUT);
+        assertThatThrownBy(additionalResult::join).hasMessageContaining("more than its share");
+        assertThat(oldestResult).isNotDone();
+    }
+
+    @Test
+    void preemptedQueryCanStillPreemptLargerRole() {
+        CompletableFuture<Void> largeResult = startComputing(1, 0, 80);
+        tasks.add(scheduler.createTask(false, createOwner(2).withNextPreemption()));
+        assertThat(startHolding(tasks.getLast(), 30, _ -> {})).succeedsWithin(TIMEOUT);
+        assertThatThrownBy(largeResult::join).hasMessageContaining("more than its share");
+    }
+
+    /** Starts a task that holds {@code mebibytes} and uses CPU time until it is cancelled. */
+    private CompletableFuture<Void> startComputing(int roleId, long startMicros, int mebibytes) {
+        QueryTask task = scheduler.createTask(false, new QueryOwner(createOwner(roleId).share(), 100, true, startMicros, 0));
+        tasks.add(task);
+        return startHolding(task, mebibytes, _ -> {
+            while (true) {
+                task.yieldSlot();
+            }
+        });
+    }
+
+    @Test
     void roleFailsAtItsOwnLimitsWithoutWaiting() {
         QueryOwner limited = new QueryOwner(new ResourceShare(1, 5, 100, 2), 30, true, 0, 0);
         MemoryPool groupPool = scheduler.getRoleMemory(limited).getPool();
