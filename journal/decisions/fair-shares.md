@@ -62,4 +62,15 @@ The same profile then had 1.4 of 7.9 s, on a quieter machine. That run met the l
 | The same with `--clients 600` | 24 / 74, 100; analysts' median 40 s | Not run |
 | `open-cursors` | 28 / 208, 615; rewrites stop | 36 / 194, 1,017; rewrites stop, and 28 bytes per change are spilled |
 
+Later, `concurrent-scans` **passed once** on an uncontended host, at 48fedcbd or just after: lag 22.6 / 39.5 ms, dashboards' p99 102 ms, 4 refusals, 9.2 scans a second, analysts' p99 17.3 s.
+`open-cursors` failed twice more, with 48 and 90 s of waits for the host: 65 / 634 and 76 / 772 ms. In the second, the collector used 3.8 cores, against about 1 with 60 scans, and one node's safepoints took 7.7 s.
+
+| Change since then, with no full-size run | Its own measurement |
+| --- | --- |
+| The deletions between close pins stay in two arrays, not in a bitmap for each interval | 1,500 chains with 600 pins and 8 deletions per interval: 277 to 158 MB, a full collection from 545 to 150 ms, and the same time to trim |
+| A scrape counts the bytes of equal pins once, and takes the leases' lock per source | None |
+
+Eight sessions of two roles in a group with `memory_percent = 5` ran 100 reads on a `3g` node, and four sessions 138. Ten failed, all a `string_agg` that did not fit beside its own role's other queries, and each
+error named the group's limit. An earlier test's one error without that limit did not recur. It may have been a preemption after the first row, whose message had none.
+
 On three small nodes, weights of 100 and 10 gave 46 and 4 answers in 25 s. Six sleeps of 1 s over three gateways took 3.1 s with a limit of two.

@@ -51,9 +51,25 @@ Each is one run of `bench --scenario scan-scaling`. The first two are on 48db16c
 | `--nodes 2 --sources 1 --rows 40000000 --rate 20000 --memory 3g --no-queries --no-pinning --duration 40s`; each node moved to 2 cores with `taskset`, on a busy machine | 31.1 with stripes, which ran first and so with colder code, and 35.8 without |
 
 In the last run the nodes used 2.2 of 4 cores, and none of 8 `EXPLAIN ANALYZE` of one grouping was striped. So these two runs show that the second
-replica was hardly used, and not what stripes gain. The cause is not established. Candidates: it counts as warming; it has not applied the snapshot within
-10 ms; the estimated groups exceed 10,000.
+replica was hardly used, and not what stripes gain. The cause was the estimate: that grouping had 3,000 groups and an estimate of 50,000, above the
+limit of 10,000. The limit is now the minimum of an exchange, 200,000. The benchmark's other four scans were striped, or too small.
 
 With 4 workers the replicas used 11.1 of their 12 cores, against 7.9 without scans, which probably explains the lag. In a profile of a smaller run, 30% of the
 `pin-server` threads' time encoded buffered columns, 19% listed and pruned, and 10% sent replies. The gateways' final aggregation is on those nodes too.
 At 0.34 cores per worker core, the replicas would limit 16 workers.
+
+## Later runs
+
+One run each on 32 cores, of main shortly after c4497bc4.
+
+| Arguments | Result |
+| --- | --- |
+| `--nodes 2 --separate-nodes --sources 1 --rows 100000000 --rate 73000 --duration 60s --memory 12g`; 12 cores each | 49 scans a second against 39: **1.25 times**. Mean ms with and without stripes: revenue 11 and 12, dwell 19 and 26, join 25 and 24, top-N 6.9 and 4.2, destinations 35 and 57. The striped half runs first, with colder code. |
+| The 4 workers again, with 144 s of waits for the host | **Failed.** 8.7 scans a second against 3.3 on one: 2.6 times. Speed per core 0.39. p99 lag 258 ms, and 27 to 37 ms in the phase without scans. No scan failed. |
+
+These scans are too short for 1.7: striping costs a few milliseconds, and each replica repeats a join's build.
+
+In the second run the replica nodes used 8.6 of their 12 cores without added scans, 10 with four workers and 11 with one, so the later phases' load is not mainly the workers'.
+Replay's threads waited 11.8 cores' worth of time for 3.8 of work. The `pin-server` threads used 0.8 cores, mostly to encode buffered columns. One node's safepoints took 10.6 s in all, and up to
+533 ms, probably because its threads of low priority waited behind the other nodes. Not built: encoding each buffered row once, not once in a growing part and again in a complete one.
+Sixteen workers were not run, because four do not pass.

@@ -170,7 +170,8 @@ public final class MemoryWait {
 
     private static boolean hasOlderSibling(MemoryHolder holder, List<? extends MemoryHolder> holders) {
         return holders.stream()
-                .anyMatch(other -> other.getOwner().share().roleId() == holder.getOwner().share().roleId()
+                .anyMatch(other -> other.getOwner().share().roleId()
+                                == holder.getOwner().share().roleId()
                         && AGE_ORDER.compare(other, holder) < 0);
     }
 

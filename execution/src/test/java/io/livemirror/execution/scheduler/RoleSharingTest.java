@@ -212,7 +212,8 @@ final class RoleSharingTest {
 
     /** Starts a task that holds {@code mebibytes} and uses CPU time until it is cancelled. */
     private CompletableFuture<Void> startComputing(int roleId, long startMicros, int mebibytes) {
-        QueryTask task = scheduler.createTask(false, new QueryOwner(createOwner(roleId).share(), 100, true, startMicros, 0));
+        QueryTask task =
+                scheduler.createTask(false, new QueryOwner(createOwner(roleId).share(), 100, true, startMicros, 0));
         tasks.add(task);
         return startHolding(task, mebibytes, _ -> {
             while (true) {
