@@ -44,6 +44,7 @@ class OptimizerTest {
             compareQueries(databases);
             checkFallbacks(databases);
             checkEstimates(databases);
+            checkPivotPlan(databases);
             changeRows(databases);
             Sql.execute(databases.livemirror, "SET exchange_min_rows = 0");
             compareQueries(databases);
@@ -95,6 +96,14 @@ class OptimizerTest {
                         .toString()
                         .replace("none%", "note%"));
         Sql.execute(databases.livemirror, "RESET ROLE");
+    }
+
+    private static void checkPivotPlan(DifferentialDatabases databases) {
+        String query = """
+                EXPLAIN SELECT sum(price) FILTER (WHERE quantity = 1), sum(CASE WHEN category = 'c1' THEN price END)
+                FROM sale JOIN item ON code = item_id""";
+        Waits.waitUntil(() -> assertThat(Sql.queryRows(databases.livemirror, query))
+                .anyMatch(line -> line.contains("Group Key: quantity, category")));
     }
 
     private static void compareQueries(DifferentialDatabases databases) throws IOException, SQLException {
