@@ -30,7 +30,8 @@ class ExactSumAccumulatorTest {
         sum.ensureCapacity(1);
         sum.mergeStates(GROUP_IDS, createColumns(0, 20), 1);
         for (int index = 0; index < 10; index++) {
-            assertThat(sum.removeRows(GROUP_IDS, createColumns(-LARGE_VALUE), 1)).isTrue();
+            assertThat(sum.removeRows(GROUP_IDS, createColumns(-LARGE_VALUE), 1))
+                    .isTrue();
         }
         sum.addRows(GROUP_IDS, createColumns(LARGE_VALUE), 1);
         assertSumIsMultiple(11);
