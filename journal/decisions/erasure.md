@@ -15,3 +15,8 @@ Each node then deletes its log files twice, because a group that cannot truncate
 
 `tools/repro/storage/erasure_history.py` searches all files for deleted keys, values and text fragments. Its first run found them in log files that had been
 created after the deletion: a frame was padded to a block with whatever the reused buffer held. The padding is now zeroed.
+
+## After a kill
+
+A process does not know whether its predecessor's commit can still arrive, so the statement left those files to the collector, whose second round is two minutes after the start.
+`erasure_history.py --fault kills` passed only if the files were deleted before the kill. The statement now applies the collector's rule itself: a minute without a reference.

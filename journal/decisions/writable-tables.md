@@ -55,3 +55,17 @@ Creating, renaming or dropping a table is DDL, after which each connector reconc
 
 Spilling the rows themselves would need no hash, but several times the disk. Restarting a whole write instead would also save the first gigabyte's spill; it was not built.
 Training symbols for each file takes a sixth of the gateway's time. Sharing them was rejected, because `VACUUM FULL` would then have to rewrite every file.
+
+## An audit as a data team
+
+About 250 statements of load scripts were compared with PostgreSQL 18, as a role that is no superuser. The catalog had [wrong answers](../bugs/catalog-of-writable-tables.md).
+`LIKE`, `ON COMMIT DROP`, `ANALYZE`, plain `VACUUM`, `SET DEFAULT`, `SET NOT NULL` and `ADD PRIMARY KEY` were refused, and now work. A new constraint is an exclusive row change,
+so it conflicts with a concurrent insert in either order. `RETURNING`, `ON CONFLICT`, `SELECT INTO`, `DROP OWNED`, temporary views and `LOCK` are still refused.
+
+| Change | Why | Gain |
+| --- | --- | --- |
+| Consecutive `INSERT ... VALUES` statements share a buffer, unless the table has a unique key or they omit a default | Encoding and merging a file per row was 59% of a batch's samples. | INSERT_GAIN |
+| The tombstone is written while the peers sync the catalog | A small commit waited for ten syncs in sequence: two each for the file, the catalog, its local copy, the tombstone and the peers' copies. | Two of the ten; not timed on a quiet disk |
+| Files are encoded in the background pool of queries, as the statement's role | The writers had their own threads. Those ignored resource groups and the throttle, and as plain threads they had replay's I/O class, which is exempt from the write budget. | WRITER_GAIN |
+
+The other eight syncs order durability before visibility, so a `COPY` of a few rows stays slower than PostgreSQL's one sync.
