@@ -42,6 +42,7 @@ final class Transaction {
             String name,
             SessionSettings.State settings,
             long portalSequence,
+            boolean isReadOnly,
             @Nullable PendingDefinitions definitions) {}
 
     final SessionTables tables;
@@ -286,7 +287,7 @@ final class Transaction {
     void commitSettings() {
         settings.commitTransaction();
         Savepoint start = savepoints.getFirst();
-        savepoints.set(0, new Savepoint(start.name, settings.getState(), start.portalSequence, start.definitions));
+        savepoints.set(0, new Savepoint(start.name, settings.getState(), start.portalSequence, start.isReadOnly, start.definitions));
     }
 
     void rollBack() {
@@ -310,7 +311,7 @@ final class Transaction {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
         }
-        savepoints.add(new Savepoint(name, settings.getState(), objects.allocateSequence(), definitions));
+        savepoints.add(new Savepoint(name, settings.getState(), objects.allocateSequence(), isReadOnly, definitions));
     }
 
     /** Returns the bytes of the settings that only savepoints refer to, and of the table files in memory. */
@@ -329,11 +330,16 @@ final class Transaction {
     }
 
     void releaseSavepoint(String name) {
-        savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+        int index = findSavepointIndex(name);
+        // As in PostgreSQL, the access mode ends with its subtransaction.
+        isReadOnly = savepoints.get(index).isReadOnly;
+        savepoints.subList(index, savepoints.size()).clear();
     }
 
     void rollBackToSavepoint(String name) {
-        restoreSavepoint(findSavepointIndex(name));
+        int index = findSavepointIndex(name);
+        restoreSavepoint(index);
+        isReadOnly = savepoints.get(index).isReadOnly;
         status = Status.EXPLICIT;
     }
 

@@ -95,6 +95,19 @@ class WritableTableTest {
     }
 
     @Test
+    void accessModeEndsWithItsSavepoint() throws Exception {
+        servers.compareScript("""
+                ana: CREATE TABLE guarded (id int)
+                ana: BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; INSERT INTO guarded VALUES (1)
+                ana: ROLLBACK TO s; INSERT INTO guarded VALUES (2)
+                ana: SET TRANSACTION READ ONLY; RELEASE s; INSERT INTO guarded VALUES (3)
+                ana: SET TRANSACTION READ ONLY; SAVEPOINT s; ROLLBACK TO s; INSERT INTO guarded VALUES (4)
+                ana: ROLLBACK TO s; COMMIT
+                ana: SELECT * FROM guarded ORDER BY 1
+                """);
+    }
+
+    @Test
     void catalogDescribesWritableTables() throws Exception {
         servers.compareScript("""
                 ana: CREATE TABLE described (id int DEFAULT 0, note text DEFAULT 'it''s', at timestamptz DEFAULT now(), is_new bool DEFAULT 'yes', plain int)
