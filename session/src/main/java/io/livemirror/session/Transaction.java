@@ -287,7 +287,10 @@ final class Transaction {
     void commitSettings() {
         settings.commitTransaction();
         Savepoint start = savepoints.getFirst();
-        savepoints.set(0, new Savepoint(start.name, settings.getState(), start.portalSequence, start.isReadOnly, start.definitions));
+        savepoints.set(
+                0,
+                new Savepoint(
+                        start.name, settings.getState(), start.portalSequence, start.isReadOnly, start.definitions));
     }
 
     void rollBack() {

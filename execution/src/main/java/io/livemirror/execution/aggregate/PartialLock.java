@@ -3,6 +3,7 @@ package io.livemirror.execution.aggregate;
 import io.livemirror.execution.operator.OperatorContext;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The lock of a cached partial. Its holder is doing what a waiter would otherwise repeat, so waiters give up their slots. */
 final class PartialLock {
@@ -14,7 +15,7 @@ final class PartialLock {
     /** Runs {@code action} with the lock, unless that takes over {@code timeoutMillis}, and returns whether it has. */
     boolean tryRunLocked(long timeoutMillis, OperatorContext context, Runnable action) {
         // The loser of a hedge is cancelled, and stopping in the middle would discard the partial.
-        return tryRunExclusively(timeoutMillis, context, () -> context.runDeferringCancellation(action));
+        return tryRunExclusively(timeoutMillis, context, () -> context.runSharedWork(action));
     }
 
     /** Like {@link #tryRunLocked}, for an action that may be cancelled at any time. */
@@ -25,7 +26,10 @@ final class PartialLock {
                 remainingMillis -= CANCELLATION_CHECK_MILLIS) {
             context.yieldToScheduler();
             long waitMillis = Math.min(remainingMillis, CANCELLATION_CHECK_MILLIS);
-            isLocked = context.callBlocking(() -> tryAcquire(waitMillis));
+            AtomicBoolean isAcquired = new AtomicBoolean();
+            // The new holder must not queue for a slot.
+            context.runSharedWork(() -> isAcquired.set(context.callBlocking(() -> tryAcquire(waitMillis))));
+            isLocked = isAcquired.get();
         }
         if (isLocked) {
             try {

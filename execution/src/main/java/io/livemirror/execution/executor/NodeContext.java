@@ -92,8 +92,8 @@ public final class NodeContext implements OperatorContext, CacheRefresh.Schedule
     }
 
     @Override
-    public void runDeferringCancellation(Runnable action) {
-        runtime.task().runDeferringCancellation(action);
+    public void runSharedWork(Runnable action) {
+        runtime.task().runSharedWork(action);
     }
 
     @Override

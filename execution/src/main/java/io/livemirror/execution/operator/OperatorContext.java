@@ -46,8 +46,8 @@ public interface OperatorContext {
         return blockingCall.get();
     }
 
-    /** Runs work that other queries will use. A cancellation lets it continue for a short time, so that it can finish. */
-    default void runDeferringCancellation(Runnable action) {
+    /** Runs work that other queries will use. For a short time, neither a cancellation nor a more urgent query interrupts it. */
+    default void runSharedWork(Runnable action) {
         action.run();
     }
 

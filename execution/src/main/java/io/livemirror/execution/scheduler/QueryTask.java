@@ -37,6 +37,7 @@ public final class QueryTask implements MemoryHolder {
     private static final long MAX_COMPUTATION_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long COMPUTATION_SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MAX_DEFERRED_CANCELLATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long MAX_SLOT_RETENTION_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_SUSPENDED_THREADS = 64;
     /**
      * The unreserved heap that a thread retains while it waits for a client, as measured for a scan of 40 columns: the scan's
@@ -266,15 +267,20 @@ public final class QueryTask implements MemoryHolder {
         }
     }
 
-    /** Runs {@code action}, which a cancellation stops only after the task has used 200 ms more of CPU time. */
-    public void runDeferringCancellation(Runnable action) {
+    /**
+     * Runs {@code action}, for which other queries may be waiting. A cancellation stops it only after the task has used 200 ms more of CPU
+     * time. For its first 20 ms the thread never queues for a slot, which would give those queries the thread's priority.
+     */
+    public void runSharedWork(Runnable action) {
         throwIfCancelled();
         QueryThread thread = QueryThread.getCurrent();
         thread.cancellableRunNanos = runNanos.get() + MAX_DEFERRED_CANCELLATION_NANOS;
+        thread.slotRetentionNanos = MAX_SLOT_RETENTION_NANOS;
         try {
             action.run();
         } finally {
             thread.cancellableRunNanos = 0;
+            thread.slotRetentionNanos = 0;
         }
     }
 
@@ -302,8 +308,12 @@ public final class QueryTask implements MemoryHolder {
     private void yieldSlot(long timeoutNanos) {
         QueryThread thread = QueryThread.getCurrent();
         long nowNanos = System.nanoTime();
-        if (nowNanos - thread.accountedNanos >= ACCOUNTING_INTERVAL_NANOS) {
-            long totalNanos = runNanos.addAndGet(thread.takeCpuNanos(nowNanos));
+        if (nowNanos - thread.accountedNanos >= ACCOUNTING_INTERVAL_NANOS
+                || (thread.hasDeferredYield && thread.slotRetentionNanos <= 0)) {
+            long cpuNanos = thread.takeCpuNanos(nowNanos);
+            long totalNanos = runNanos.addAndGet(cpuNanos);
+            thread.slotRetentionNanos = Math.max(0, thread.slotRetentionNanos - cpuNanos);
+            thread.hasDeferredYield = thread.slotRetentionNanos > 0;
             if (totalNanos >= PARALLEL_THRESHOLD_NANOS) {
                 enableHelpers();
             }
@@ -314,7 +324,8 @@ public final class QueryTask implements MemoryHolder {
                 if (mustMove) {
                     thread.moveToBackground();
                 }
-            } else if (mustMove || thread.getPool().isSlotRequested(this, thread, nowNanos)) {
+            } else if (!thread.hasDeferredYield
+                    && (mustMove || thread.getPool().isSlotRequested(this, thread, nowNanos))) {
                 thread.getPool().releaseSlot();
                 if (mustMove) {
                     thread.moveToBackground();
@@ -469,7 +480,7 @@ public final class QueryTask implements MemoryHolder {
 
     /** Calls code that may block, without a slot. */
     public <T> T callBlocking(Supplier<T> blockingCall) {
-        return callWithoutSlot(blockingCall, Long.MAX_VALUE);
+        return callWithoutSlot(blockingCall, QueryThread.getCurrent().slotRetentionNanos > 0 ? 0 : Long.MAX_VALUE);
     }
 
     private <T> T callWithoutSlot(Supplier<T> blockingCall, long slotTimeoutNanos) {

@@ -42,6 +42,12 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
     /** The thread ignores its task's cancellation until the task has used this much CPU time. */
     long cancellableRunNanos;
 
+    /** The CPU time for which the thread still keeps its slot, because other queries may be waiting for its work. */
+    long slotRetentionNanos;
+
+    /** Whether the thread has skipped a check for more urgent requests since its last one. */
+    boolean hasDeferredYield;
+
     private long readBytes;
 
     private long accountedCpuNanos;

@@ -57,9 +57,43 @@ final class QuerySchedulerTest {
                     yieldCount.incrementAndGet();
                 }
             };
-            assertThatThrownBy(CompletableFuture.runAsync(() -> task.runDeferringCancellation(work), task::start)::join)
+            assertThatThrownBy(CompletableFuture.runAsync(() -> task.runSharedWork(work), task::start)::join)
                     .hasMessageContaining("cancelled by the test");
             assertThat(yieldCount).hasPositiveValue();
+        }
+    }
+
+    @Test
+    void sharedWorkTakesItsSlotBackFromARunningQuery() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            QueryTask holder = scheduler.createTask(true);
+            CompletableFuture<Boolean> hasOtherStarted = new CompletableFuture<>();
+            CompletableFuture<Boolean> hasHolderResumed = new CompletableFuture<>();
+            holder.start(() -> holder.runSharedWork(() -> {
+                scheduler.createTask(true).start(() -> {
+                    hasOtherStarted.complete(true);
+                    hasHolderResumed.join();
+                });
+                holder.callBlocking(hasOtherStarted::join);
+                hasHolderResumed.complete(true);
+            }));
+            assertThat(hasHolderResumed).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    @Test
+    void longSharedWorkYieldsOnlyAfterItsRetention() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            QueryTask holder = scheduler.createTask(true);
+            CompletableFuture<Long> holderCostNanos = new CompletableFuture<>();
+            holder.start(() -> holder.runSharedWork(() -> {
+                scheduler.createTask(true).start(() -> holderCostNanos.complete(holder.getLocalCostNanos()));
+                while (!holderCostNanos.isDone()) {
+                    holder.yieldSlot();
+                }
+            }));
+            assertThat(holderCostNanos.join())
+                    .isGreaterThanOrEqualTo(Duration.ofMillis(20).toNanos());
         }
     }
 
