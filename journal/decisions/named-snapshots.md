@@ -37,3 +37,20 @@ Three `2g` nodes on four shared cores, with `generate --sources 6 --rows 1000000
 | From an instant until one subscriber at 20 ms has a snapshot after it: median; p99 | 26 ms; 45 ms |
 | `VACUUM FULL parcel` | 27 s |
 | Reading 32,000 entries of the query history; its writer's CPU time per entry | 140 ms; 1.5 µs |
+
+## The subscriber's tail
+
+`bench --scenario workspace --rate 1800000 --duration 60s --memory 16g` on 32 cores, one run each. No answer was wrong, and p99 lag was 36 ms in both.
+
+| Commit | Subscriber p50; p99 (ms) | Dashboard p99 (ms) | `CREATE TABLE AS` (s) | Host wait (s) |
+| --- | --- | --- | --- | --- |
+| With the writers' own threads | 45; 231 | 180 | 21 to 23 | 2 |
+| d18c283a, with the writers in the background pool, under JFR | 46; 288 | 222 | 34, 37 | 19 |
+
+Slow states came only while a copy ran, and the dashboards of all three gateways were slow with them, whereas the probes were not. No allocation stalled.
+
+**Wrong guesses:** that commits invalidate plans, which would put them in the admission class of scans; and that the writers' threads take the idle cores by which the foreground pool is throttled.
+
+The profile's waits of over 25 ms showed a priority inversion. In 58 s, queries waited 135 s for the locks of cached partials, and holders of those locks waited 88 s for a slot.
+A holder now keeps its slot for 20 ms of CPU time, and takes one at once after a blocking call. **That change was not timed at full size before it was merged.**
+Not addressed: the copying gateway collected garbage 302 times against 132, and had 18 safepoints of 15 to 100 ms, which alone are close to 1% of the time.
