@@ -54,6 +54,8 @@ The guess that the first preparation runs cold code was not confirmed: its p99 w
 | A prefetch has the priority of its replay | It ran at the normal priority for a replica that nothing waited for. |
 | The heap is allocated at a low priority | It uses up to 16 threads. |
 
+No gain of these changes, or of those for a power loss, has been measured: they show only at full size.
+
 **Not built:** pacing the changes of voters further. Each delays its source by a few round trips, and the slowest source decides the lag, so simultaneous ones cost fewer late probes.
 
 ## A power loss on one machine
