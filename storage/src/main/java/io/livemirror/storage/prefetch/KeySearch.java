@@ -63,6 +63,7 @@ final class KeySearch {
         int probeCount = owner.probes.getProbeCount();
         System.arraycopy(owner.probes.getCodes(), 0, codes, first, probeCount);
         Arrays.fill(ownerIndexes, first, first + probeCount, ownerIndex);
+        touchedBits = recentCodes.touchEntries(owner.changes.schema().id(), owner.probes.getCodes(), probeCount);
         int count = owner.selectKeys(recentCodes, selectedIndexes, expectsRow);
         for (int index = 0; index < count; index++) {
             owner.results.setResult(selectedIndexes[index] - first, RecentKeyTable.NO_ROW, true);

@@ -18,12 +18,29 @@ final class RecentCodeFilter {
 
     /** Records a change of a key whose new row is at or above {@code nextRowId}. Returns whether runs can have its current row. */
     boolean addCode(int tableId, long code, long nextRowId, long coveredEndRowId) {
-        long hash = (code + tableId * MULTIPLIER) * MULTIPLIER;
-        int index = (int) (hash >>> (Long.SIZE - INDEX_BITS));
+        long hash = computeHash(tableId, code);
+        int index = computeIndex(hash);
         int previous = entries[index];
         int entry = computeStamp(nextRowId) | Long.hashCode(hash) << STAMP_BITS >>> STAMP_BITS;
         entries[index] = entry;
         return (previous ^ entry) << STAMP_BITS != 0 || previous - computeStamp(coveredEndRowId) < 0;
+    }
+
+    /** Returns a meaningless value that depends on the entries of {@code codes[0..count)}, whose cache misses overlap in this loop. */
+    long touchEntries(int tableId, long[] codes, int count) {
+        long bits = 0;
+        for (int index = 0; index < count; index++) {
+            bits += entries[computeIndex(computeHash(tableId, codes[index]))];
+        }
+        return bits;
+    }
+
+    private static long computeHash(int tableId, long code) {
+        return (code + tableId * MULTIPLIER) * MULTIPLIER;
+    }
+
+    private static int computeIndex(long hash) {
+        return (int) (hash >>> (Long.SIZE - INDEX_BITS));
     }
 
     private static int computeStamp(long rowId) {

@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * While a store's key lookups wait for the disk, prefetches each entry as soon as it is appended, so that the reads
+ * While a store's key lookups wait for the disk or its {@link ReplayLoad} is high, prefetches each entry as soon as it is appended, so that the reads
  * overlap its replication and the replay of earlier entries. Each task takes all waiting entries, so the disk's queue deepens with the backlog. For the log thread.
  */
 final class EntryPrefetcher {
@@ -46,6 +46,7 @@ final class EntryPrefetcher {
     private final EntryReader reader;
     private final Queue<Result> results = new ArrayDeque<>();
     private final Queue<Task> tasks = new ArrayDeque<>();
+    private final ReplayLoad load = new ReplayLoad();
     private long requestedIndex;
     private long taskMicros;
     private boolean hasLowPriority = true;
@@ -92,13 +93,14 @@ final class EntryPrefetcher {
     }
 
     /** Starts the tasks that are due, and returns the last entry that replay should be given. */
-    long advancePrefetch(SourceStore store, LogTail tail, long submittedIndex, long appliedIndex) {
-        if (tasks.isEmpty() && !store.isDiskBound()) {
+    long advancePrefetch(SourceStore store, LogTail tail, long submittedIndex, long appliedIndex, long replayCpuNanos) {
+        boolean isNeeded = load.checkHigh(environment.clock().getMicros(), replayCpuNanos) || store.isDiskBound();
+        if (tasks.isEmpty() && !isNeeded) {
             return Long.MAX_VALUE;
         }
         // A new leader can replace entries that were not saved.
         requestedIndex = Math.max(submittedIndex, Math.min(requestedIndex, log.getLastIndex()));
-        boolean hasProgress = store.isDiskBound();
+        boolean hasProgress = isNeeded;
         while (hasProgress
                 && tasks.size() < MAX_TASK_COUNT
                 && requestedIndex < log.getLastIndex()
