@@ -30,7 +30,7 @@ final class KafkaLag {
     private static final String CATALOG_REPORT = """
             {"schema":{},"payload":{"op":"m","source":{"version":"3.8.0.Final","connector":"postgresql","name":"bench"},\
             "transaction":{"id":"0:0","total_order":%d},"message":{"prefix":"livemirror","content":"%s"}}}"""
-            .formatted(TRANSACTION_CHANGE_COUNT + 1, Base64.getEncoder().encodeToString("{\"parents\":[],\"labels\":{}}".getBytes()));
+            .formatted(TRANSACTION_CHANGE_COUNT + 1, Base64.getEncoder().encodeToString("{\"tables\":[[\"public\",\"parcel\",1,null,false,true,null]],\"labels\":{}}".getBytes()));
 
     private final Random random = new Random(1);
     private final int[] changeCounts = new int[ROW_COUNT];

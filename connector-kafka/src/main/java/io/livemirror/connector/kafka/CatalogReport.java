@@ -8,7 +8,8 @@ import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,10 +19,23 @@ import org.jspecify.annotations.Nullable;
  * The part of PostgreSQL's catalog that decides answers, and that no change record shows. The heartbeat query in docs/kafka.md sends it
  * as a logical decoding message, once for each connection and then whenever it changes.
  *
- * @param parentNames the qualified names of the tables with inheritance children, sorted
  * @param labelsByOid the labels of all enums
+ * @param problemsByName why each table lacks changes, by this or an earlier report since the snapshot
  */
-record CatalogReport(List<String> parentNames, Map<String, String> labelsByOid) {
+record CatalogReport(Map<String, String> labelsByOid, Map<String, Table> tablesByName, Map<String, String> problemsByName) {
+    /**
+     * @param rootOid that of the partitioned table to which it belongs, or else its own
+     * @param isParent whether it has inheritance children
+     * @param columnNumbers also has the columns of earlier reports; empty for a partition
+     */
+    record Table(long oid, long rootOid, boolean isParent, boolean isPublished, Map<String, Integer> columnNumbers) {
+        Table withEarlierColumns(@Nullable Table previous) {
+            Map<String, Integer> numbers = new TreeMap<>(previous == null ? Map.of() : previous.columnNumbers);
+            numbers.putAll(columnNumbers);
+            return new Table(oid, rootOid, isParent, isPublished, numbers);
+        }
+    }
+
     static final String REMEDY = "set Debezium's heartbeat.action.query to the query in docs/kafka.md";
     private static final String MESSAGE_PREFIX = "livemirror";
     private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -39,18 +53,13 @@ record CatalogReport(List<String> parentNames, Map<String, String> labelsByOid) 
         }
         try {
             JsonNode report = MAPPER.readTree(Base64.getDecoder().decode(content));
-            return new CatalogReport(
-                    report.required("parents")
-                            .valueStream()
-                            .map(parent -> BindingRegistry.formatName(
-                                    parent.required(0).asText(),
-                                    parent.required(1).asText()))
-                            .sorted()
-                            .toList(),
-                    report.required("labels")
-                            .propertyStream()
-                            .collect(Collectors.toMap(
-                                    Map.Entry::getKey, label -> label.getValue().asText())));
+            Map<String, Table> tablesByName = new TreeMap<>();
+            for (JsonNode table : report.required("tables")) {
+                tablesByName.put(
+                        BindingRegistry.formatName(table.required(0).asText(), table.required(1).asText()),
+                        new Table(table.required(2).asLong(), table.required(3).asLong(table.required(2).asLong()), table.required(4).asBoolean(), table.required(5).asBoolean(), parseObject(table.required(6), JsonNode::asInt)));
+            }
+            return new CatalogReport(parseObject(report.required("labels"), JsonNode::asText), tablesByName, Map.of());
         } catch (IOException | IllegalArgumentException _) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -61,6 +70,10 @@ record CatalogReport(List<String> parentNames, Map<String, String> labelsByOid) 
                                     REMEDY,
                                     TopicTables.SNAPSHOT_REMEDY));
         }
+    }
+
+    private static <T> Map<String, T> parseObject(JsonNode object, Function<JsonNode, T> parser) {
+        return object.propertyStream().collect(Collectors.toMap(Map.Entry::getKey, property -> parser.apply(property.getValue())));
     }
 
     boolean hasRenamedLabel(CatalogReport previous) {

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -136,13 +135,13 @@ final class KafkaDatabase implements SourceDatabase {
             }
         }
 
-        /** An inheritance parent can have no records. The topics cannot show another table that Debezium does not capture. */
+        /** A table with a reported problem can have no records. The topics cannot show one that Debezium's own filters omit. */
         @Override
         public void guardBatch() {
             TopicTables current = topicTables;
             CatalogReport report = current == null ? checkpoint.report() : current.getReport();
             Objects.requireNonNull(pendingTables)
-                    .recordNames(report == null ? Set.of() : new TreeSet<>(report.parentNames()));
+                    .recordNames(report == null ? Set.of() : report.problemsByName().keySet());
         }
 
         /** The records describe their tables. */

@@ -33,10 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class TopicTables {
     static final String SNAPSHOT_REMEDY = "restart Debezium once with snapshot.mode=always";
 
-    private static final String INHERITANCE_PROBLEM =
-            "has inheritance children, whose changes Debezium does not send for it; add it to excluded_tables, or remove the inheritance and "
-                    + SNAPSHOT_REMEDY;
-
     /** The mirrored column of each of a shape's columns that fills one. {@code table} is null if there is no mirrored table. */
     private record Target(@Nullable FollowedTable table, List<DebeziumColumn> columns, int[] columnIndexes) {}
 
@@ -207,10 +203,12 @@ final class TopicTables {
         CatalogReport previous = report;
         boolean hasRenamedLabel =
                 previous == null ? !next.containsLabels(snapshotLabelLists) : next.hasRenamedLabel(previous);
-        report = next;
+        CatalogReport merged = new ReportComparison(previous, next, definitions).mergeReports(previous == null ? snapshotNames : Set.of());
+        report = merged;
         for (PublishedTable table : List.copyOf(definitions.values())) {
-            if (next.parentNames().contains(table.formatName())) {
-                failTable(table, INHERITANCE_PROBLEM);
+            String problem = merged.problemsByName().get(table.formatName());
+            if (problem != null && table.keyProblem() == null) {
+                failTable(table, problem);
             } else if (hasRenamedLabel && table.versions().containsValue(RecordShape.ENUM_VERSION)) {
                 failTable(table, "has an enum column, and an enum's label was renamed; " + SNAPSHOT_REMEDY);
             }
@@ -394,8 +392,8 @@ final class TopicTables {
                         ? old.keyProblem()
                         : "has another key than in its snapshot; " + SNAPSHOT_REMEDY;
         CatalogReport current = report;
-        if (current != null && current.parentNames().contains(shape.formatName())) {
-            problem = INHERITANCE_PROBLEM;
+        if (current != null && problem == null) {
+            problem = current.problemsByName().get(shape.formatName());
         }
         String reusedName = isFirst || problem != null
                 ? null

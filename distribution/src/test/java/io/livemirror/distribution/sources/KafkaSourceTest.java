@@ -200,6 +200,44 @@ class KafkaSourceTest extends KafkaTestBase {
         }
     }
 
+    @Test
+    void ddlWithoutRecordsFailsOnlyItsTables() throws Exception {
+        // Each line has the statements on a partitioned table @, and a table that must then fail.
+        List<String[]> cases = """
+                DROP TABLE @ | @
+                ALTER TABLE @ RENAME TO @_new; INSERT INTO @_new VALUES (2) | @_new
+                ALTER TABLE @ RENAME TO x; ALTER TABLE @_other RENAME TO @; ALTER TABLE x RENAME TO @_other | @
+                DROP TABLE @_low | @
+                ALTER TABLE @ DETACH PARTITION @_low | @
+                ALTER TABLE @ ATTACH PARTITION @_other FOR VALUES IN (5) | @
+                ALTER TABLE @ DROP a; ALTER TABLE @ ADD a int | @
+                ALTER PUBLICATION mirror DROP TABLE @ | @
+                """.lines().map(line -> line.split(" \\| ", -1)).toList();
+        try (TestPostgres postgres = new TestPostgres()) {
+            PostgresShard shard = createShard(postgres);
+            shard.execute("DROP PUBLICATION mirror; CREATE PUBLICATION mirror WITH (publish_via_partition_root)");
+            for (int index = 0; index <= cases.size(); index++) {
+                shard.execute("""
+                        CREATE TABLE @ (id int PRIMARY KEY, a int) PARTITION BY LIST (id); CREATE TABLE @_low PARTITION OF @ FOR VALUES IN (1, 2);
+                        CREATE TABLE @_other (LIKE @ INCLUDING ALL); ALTER PUBLICATION mirror ADD TABLE @, @_other;
+                        INSERT INTO @ VALUES (1, 1); INSERT INTO @_other VALUES (5, 5)""".replace("@", "t" + index));
+            }
+            kafka.restartWorker();
+            waitUntil(() -> cluster.execute(formatCreateSource(shard)));
+            String unaffected = "t" + cases.size();
+            assertEqualAfterLoad(shard, "TABLE " + unaffected);
+            shard.execute("CREATE TABLE @_high PARTITION OF @ FOR VALUES IN (7); INSERT INTO @ VALUES (7, 7)".replace("@", unaffected), "VACUUM FULL " + unaffected);
+            for (int index = 0; index < cases.size(); index++) {
+                String name = "t" + index;
+                assertThat(queryMirror("TABLE " + name)).containsExactly("1|1");
+                shard.execute(cases.get(index)[0].replace("@", name));
+                String failedName = cases.get(index)[1].replace("@", name);
+                waitUntil(() -> assertRefused(failedName, "snapshot.mode=always"));
+            }
+            assertEqualAfterLoad(shard, "TABLE " + unaffected);
+        }
+    }
+
     private static void assertRefused(String tableName, String expectedMessage) {
         assertThatThrownBy(() -> queryMirror("TABLE " + tableName))
                 .hasFieldOrPropertyWithValue("SQLState", "55000")
