@@ -75,6 +75,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Planned restarts and the warm state](decisions/planned-restarts.md)
 - [The cost of replay](decisions/replay-cost.md)
 - [A second pass over the write path](decisions/write-path-cpu.md)
+- [One large source, and profiles of 200 small ones](decisions/write-path-tails.md)
 - [The replicated log](decisions/replicated-log.md)
 - [Reserving replay's memory, CPU and disk](decisions/resource-isolation.md)
 - [One install step, and checkpoints that any replica can continue](decisions/rewrite-and-checkpoint.md)

@@ -13,6 +13,10 @@ those rows as they were. After `ALTER TYPE ... RENAME VALUE`, unchanged rows kep
 At 100 heartbeats a second, a report of 2.5 kB would be 21 GB of WAL a day, so a session variable suppresses an unchanged one. The checkpoint keeps the last report.
 A load does not finish without one. The first is compared with the labels in the snapshot's schemas, which finds a rename in between.
 
-**Left.** The DDL shows at the next heartbeat, not at its commit. An array's lower bound is in neither a record nor the catalog, so it stays an assumption; the test checks that `source compare` finds it.
+**Other DDL.** A review pointed out that the same message can show more. It now has each table's OID, partition root, publication and column numbers, so a dropped, renamed, swapped or unpublished table,
+a removed or attached partition and a replaced column fail their tables; see `KafkaSourceTest.ddlWithoutRecordsFailsOnlyItsTables`. That reads `pg_attribute`, so the query computes a report for a tenth of the time at most.
+Its cost on a large catalog is not measured. `relfilenode` would show `ALTER ... USING`, but every `VACUUM FULL` would then need a new snapshot. `pg_publication_tables` and `pg_relation_size` can wait for table locks.
+
+**Left.** The DDL shows at the next report, not at its commit, and not at all if it is undone before that. An array's lower bound is in neither a record nor the catalog, so it stays an assumption; the test checks that `source compare` finds it.
 
 **Test.** `KafkaSourceTest.inheritanceAndRenamedLabelsFailOnlyTheirTables`.

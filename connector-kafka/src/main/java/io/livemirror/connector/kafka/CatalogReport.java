@@ -8,10 +8,10 @@ import io.livemirror.core.error.SqlState;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param labelsByOid the labels of all enums
  * @param problemsByName why each table lacks changes, by this or an earlier report since the snapshot
  */
-record CatalogReport(Map<String, String> labelsByOid, Map<String, Table> tablesByName, Map<String, String> problemsByName) {
+record CatalogReport(
+        Map<String, String> labelsByOid, Map<String, Table> tablesByName, Map<String, String> problemsByName) {
     /**
      * @param rootOid that of the partitioned table to which it belongs, or else its own
      * @param isParent whether it has inheritance children
@@ -56,8 +57,14 @@ record CatalogReport(Map<String, String> labelsByOid, Map<String, Table> tablesB
             Map<String, Table> tablesByName = new TreeMap<>();
             for (JsonNode table : report.required("tables")) {
                 tablesByName.put(
-                        BindingRegistry.formatName(table.required(0).asText(), table.required(1).asText()),
-                        new Table(table.required(2).asLong(), table.required(3).asLong(table.required(2).asLong()), table.required(4).asBoolean(), table.required(5).asBoolean(), parseObject(table.required(6), JsonNode::asInt)));
+                        BindingRegistry.formatName(
+                                table.required(0).asText(), table.required(1).asText()),
+                        new Table(
+                                table.required(2).asLong(),
+                                table.required(3).asLong(table.required(2).asLong()),
+                                table.required(4).asBoolean(),
+                                table.required(5).asBoolean(),
+                                parseObject(table.required(6), JsonNode::asInt)));
             }
             return new CatalogReport(parseObject(report.required("labels"), JsonNode::asText), tablesByName, Map.of());
         } catch (IOException | IllegalArgumentException _) {
@@ -73,7 +80,8 @@ record CatalogReport(Map<String, String> labelsByOid, Map<String, Table> tablesB
     }
 
     private static <T> Map<String, T> parseObject(JsonNode object, Function<JsonNode, T> parser) {
-        return object.propertyStream().collect(Collectors.toMap(Map.Entry::getKey, property -> parser.apply(property.getValue())));
+        return object.propertyStream()
+                .collect(Collectors.toMap(Map.Entry::getKey, property -> parser.apply(property.getValue())));
     }
 
     boolean hasRenamedLabel(CatalogReport previous) {

@@ -141,7 +141,8 @@ final class KafkaDatabase implements SourceDatabase {
             TopicTables current = topicTables;
             CatalogReport report = current == null ? checkpoint.report() : current.getReport();
             Objects.requireNonNull(pendingTables)
-                    .recordNames(report == null ? Set.of() : report.problemsByName().keySet());
+                    .recordNames(
+                            report == null ? Set.of() : report.problemsByName().keySet());
         }
 
         /** The records describe their tables. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds the tables whose rows DDL has changed without a record, between two consecutive {@link CatalogReport}s. */
 final class ReportComparison {
     private static final String REPLACED = "was dropped, renamed or replaced; " + TopicTables.SNAPSHOT_REMEDY;
-    private static final String REPARTITIONED = "had a partition attached, detached or dropped; " + TopicTables.SNAPSHOT_REMEDY;
+    private static final String REPARTITIONED =
+            "had a partition attached, detached or dropped; " + TopicTables.SNAPSHOT_REMEDY;
 
     private final CatalogReport previous;
     private final CatalogReport next;
@@ -32,12 +33,15 @@ final class ReportComparison {
 
     /** Returns the later report with all problems so far. It must have the tables {@code requiredNames}. */
     CatalogReport mergeReports(Set<String> requiredNames) {
-        requiredNames.stream().filter(name -> !next.tablesByName().containsKey(name)).forEach(name -> problemsByName.putIfAbsent(name, REPLACED));
+        requiredNames.stream()
+                .filter(name -> !next.tablesByName().containsKey(name))
+                .forEach(name -> problemsByName.putIfAbsent(name, REPLACED));
         previous.tablesByName().forEach(this::checkPreviousTable);
         Map<String, Table> tablesByName = new TreeMap<>();
         next.tablesByName().forEach((name, table) -> {
             checkNextTable(name, table);
-            tablesByName.put(name, table.withEarlierColumns(previous.tablesByName().get(name)));
+            tablesByName.put(
+                    name, table.withEarlierColumns(previous.tablesByName().get(name)));
         });
         return new CatalogReport(next.labelsByOid(), tablesByName, problemsByName);
     }
@@ -48,13 +52,18 @@ final class ReportComparison {
         if (!name.equals(nextName) && definitions.containsKey(name)) {
             problemsByName.putIfAbsent(name, REPLACED);
         }
-        if (nextName != null && !name.equals(nextName) && (definitions.containsKey(name) || problemsByName.containsKey(name))) {
+        if (nextName != null
+                && !name.equals(nextName)
+                && (definitions.containsKey(name) || problemsByName.containsKey(name))) {
             problemsByName.putIfAbsent(nextName, REPLACED);
         }
         Table table = nextName == null ? null : next.tablesByName().get(nextName);
         String rootName = previousNamesByOid.get(old.rootOid());
         // A partitioned table has records only under publish_via_partition_root, and then its partitions have none.
-        if (old.rootOid() != old.oid() && (table == null || table.rootOid() != old.rootOid()) && rootName != null && definitions.containsKey(rootName)) {
+        if (old.rootOid() != old.oid()
+                && (table == null || table.rootOid() != old.rootOid())
+                && rootName != null
+                && definitions.containsKey(rootName)) {
             problemsByName.putIfAbsent(rootName, REPARTITIONED);
             if (nextName != null) {
                 problemsByName.putIfAbsent(nextName, REPARTITIONED);
@@ -64,10 +73,16 @@ final class ReportComparison {
 
     private void checkNextTable(String name, Table table) {
         if (table.isParent()) {
-            problemsByName.putIfAbsent(name, "has inheritance children, whose changes Debezium does not send for it; add it to excluded_tables, or remove the inheritance and " + TopicTables.SNAPSHOT_REMEDY);
+            problemsByName.putIfAbsent(
+                    name,
+                    "has inheritance children, whose changes Debezium does not send for it; add it to excluded_tables, or remove the inheritance and "
+                            + TopicTables.SNAPSHOT_REMEDY);
         }
         if (!table.isPublished()) {
-            problemsByName.putIfAbsent(name, "is or was outside the publication that heartbeat.action.query names; add it to that, and " + TopicTables.SNAPSHOT_REMEDY);
+            problemsByName.putIfAbsent(
+                    name,
+                    "is or was outside the publication that heartbeat.action.query names; add it to that, and "
+                            + TopicTables.SNAPSHOT_REMEDY);
         }
         String rootName = nextNamesByOid.getOrDefault(table.rootOid(), name);
         Table old = previous.tablesByName().get(previousNamesByOid.getOrDefault(table.oid(), name));
@@ -78,7 +93,8 @@ final class ReportComparison {
                 problemsByName.putIfAbsent(name, REPARTITIONED);
             }
         }
-        checkColumns(name, previous.tablesByName().get(rootName), next.tablesByName().getOrDefault(rootName, table));
+        checkColumns(
+                name, previous.tablesByName().get(rootName), next.tablesByName().getOrDefault(rootName, table));
     }
 
     private void checkColumns(String name, @Nullable Table oldRoot, Table root) {
@@ -87,8 +103,13 @@ final class ReportComparison {
             return;
         }
         root.columnNumbers().forEach((columnName, number) -> {
-            if (!oldRoot.columnNumbers().getOrDefault(columnName, number).equals(number) && definition.columns().stream().anyMatch(column -> column.name().equals(columnName))) {
-                problemsByName.putIfAbsent(name, "had a migration that gave the name of column \"%s\" to another column; %s".formatted(columnName, TopicTables.SNAPSHOT_REMEDY));
+            if (!oldRoot.columnNumbers().getOrDefault(columnName, number).equals(number)
+                    && definition.columns().stream()
+                            .anyMatch(column -> column.name().equals(columnName))) {
+                problemsByName.putIfAbsent(
+                        name,
+                        "had a migration that gave the name of column \"%s\" to another column; %s"
+                                .formatted(columnName, TopicTables.SNAPSHOT_REMEDY));
             }
         });
     }

@@ -203,7 +203,8 @@ final class TopicTables {
         CatalogReport previous = report;
         boolean hasRenamedLabel =
                 previous == null ? !next.containsLabels(snapshotLabelLists) : next.hasRenamedLabel(previous);
-        CatalogReport merged = new ReportComparison(previous, next, definitions).mergeReports(previous == null ? snapshotNames : Set.of());
+        CatalogReport merged = new ReportComparison(previous, next, definitions)
+                .mergeReports(previous == null ? snapshotNames : Set.of());
         report = merged;
         for (PublishedTable table : List.copyOf(definitions.values())) {
             String problem = merged.problemsByName().get(table.formatName());

@@ -226,7 +226,10 @@ class KafkaSourceTest extends KafkaTestBase {
             waitUntil(() -> cluster.execute(formatCreateSource(shard)));
             String unaffected = "t" + cases.size();
             assertEqualAfterLoad(shard, "TABLE " + unaffected);
-            shard.execute("CREATE TABLE @_high PARTITION OF @ FOR VALUES IN (7); INSERT INTO @ VALUES (7, 7)".replace("@", unaffected), "VACUUM FULL " + unaffected);
+            shard.execute(
+                    "CREATE TABLE @_high PARTITION OF @ FOR VALUES IN (7); INSERT INTO @ VALUES (7, 7)"
+                            .replace("@", unaffected),
+                    "VACUUM FULL " + unaffected);
             for (int index = 0; index < cases.size(); index++) {
                 String name = "t" + index;
                 assertThat(queryMirror("TABLE " + name)).containsExactly("1|1");

@@ -105,7 +105,10 @@ abstract class KafkaTestBase extends SourceTestBase {
                 %3$s
                 %4$s
                 """.formatted(
-                        shard.server().getPort(), shard.name(), TestKafka.readHeartbeatSetting().replace("dbz_publication", "mirror"), settings));
+                        shard.server().getPort(),
+                        shard.name(),
+                        TestKafka.readHeartbeatSetting().replace("dbz_publication", "mirror"),
+                        settings));
     }
 
     /** Returns whether the source has stopped at an interrupted transaction. That fails the test unless its records are really damaged. */

@@ -21,7 +21,8 @@ final class ReplayLoad {
     boolean checkHigh(long nowMicros, long cpuNanos) {
         long intervalMicros = nowMicros - intervalStartMicros;
         if (intervalMicros >= INTERVAL_MICROS) {
-            double coreCount = (double) (cpuNanos - intervalStartCpuNanos) / TimeUnit.MICROSECONDS.toNanos(intervalMicros);
+            double coreCount =
+                    (double) (cpuNanos - intervalStartCpuNanos) / TimeUnit.MICROSECONDS.toNanos(intervalMicros);
             isHigh = coreCount >= (isHigh ? STOP_CORE_COUNT : START_CORE_COUNT);
             intervalStartMicros = nowMicros;
             intervalStartCpuNanos = cpuNanos;

@@ -132,7 +132,8 @@ public final class ReplaySession {
             return;
         }
         updateUploader(control);
-        long prefetchedIndex = prefetcher.advancePrefetch(store, tail, submittedIndex, appliedIndex, replayer.getCpuNanos());
+        long prefetchedIndex =
+                prefetcher.advancePrefetch(store, tail, submittedIndex, appliedIndex, replayer.getCpuNanos());
         long admittedIndex = pacedEntries.admitEntries(submittedIndex, submittedState, committed.getBoundaryIndex());
         submitEntries(Math.min(prefetchedIndex, admittedIndex));
         entryShare.shrinkTo(reader.discardLoadedEntries() + countExcessBytes(submittedIndex));
