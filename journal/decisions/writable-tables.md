@@ -66,6 +66,6 @@ so it conflicts with a concurrent insert in either order. `RETURNING`, `ON CONFL
 | --- | --- | --- |
 | Consecutive `INSERT ... VALUES` statements share a buffer, unless the table has a unique key or they omit a default | Encoding and merging a file per row was 59% of a batch's samples. | 100,000 rows through psycopg on a busy machine: 14.5 s before; 3.5 s cold and 2.2 s warm after; PostgreSQL 1.4 to 1.9 s |
 | The tombstone is written while the peers sync the catalog | A small commit waited for ten syncs in sequence: two each for the file, the catalog, its local copy, the tombstone and the peers' copies. | Two of the ten; not timed on a quiet disk |
-| Files are encoded in the background pool of queries, as the statement's role | The writers had their own threads. Those ignored resource groups and the throttle, and as plain threads they had replay's I/O class, which is exempt from the write budget. | None for [subscribers](named-snapshots.md#the-subscribers-tail). Beside 1.8 million changes a second, 107 million rows took 34 and 37 s instead of 21 to 23, under a profiler. Kept, because a group's limits must cover its writes. |
+| **Reverted** (532d1848): files are encoded in the background pool of queries, as the statement's role | The writers' own threads ignore resource groups and the throttle, and have replay's I/O class, which is exempt from the write budget. | None for [subscribers](named-snapshots.md#the-subscribers-tail). Beside 1.8 million changes a second, 107 million rows took 34 and 37 s instead of 21 to 23, under a profiler. P99 lag was 36 ms either way. |
 
 The other eight syncs order durability before visibility, so a `COPY` of a few rows stays slower than PostgreSQL's one sync.

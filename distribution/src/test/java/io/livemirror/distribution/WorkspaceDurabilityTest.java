@@ -18,7 +18,6 @@ import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.distribution.fixture.TestS3;
 import io.livemirror.execution.memory.MemoryPool;
-import io.livemirror.execution.scheduler.QueryScheduler;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.objectstore.S3ObjectStore;
 import java.nio.file.Path;
@@ -110,39 +109,25 @@ class WorkspaceDurabilityTest {
         BufferPool pool = new BufferPool(memoryBytes, () -> memoryBytes);
         MemoryPool memory = new MemoryPool(memoryBytes, memoryBytes);
         try (TestS3 s3 = new TestS3();
-                QueryScheduler scheduler = new QueryScheduler(2, memory);
                 ObjectStore first = new S3ObjectStore(s3.getSettings(), directory.resolve("first"));
-                ObjectStore second = new S3ObjectStore(s3.getSettings(), directory.resolve("second"))) {
-            TableFileStore firstFiles = new TableFileStore(1, first, pool);
-            TableFileStore secondFiles = new TableFileStore(2, second, pool);
-            try (TableFileWriter writer = new TableFileWriter(
-                            firstFiles,
-                            firstFiles.openLease(),
-                            table,
-                            "t",
-                            memory,
-                            () -> scheduler.createTask(false),
-                            _ -> {});
-                    TableFileWriter rewriter = new TableFileWriter(
-                            secondFiles,
-                            secondFiles.openLease(),
-                            table,
-                            "t",
-                            memory,
-                            () -> scheduler.createTask(false),
-                            _ -> {})) {
-                writer.submitRows(
-                        table.columns(),
-                        0,
-                        () -> List.of(new Batch(
-                                new ColumnVector[] {
-                                    new LongVector(LongStream.range(0, 500_000).toArray(), null)
-                                },
-                                500_000)));
-                rewriter.submitRewrite(writer.waitForFiles(), BitSet.valueOf(new long[] {1}));
-                assertThat(secondFiles.computeStatistics(rewriter.waitForFiles(), column))
-                        .isEqualTo(new ColumnStatistics(1, 499_999, false));
-            }
+                ObjectStore second = new S3ObjectStore(s3.getSettings(), directory.resolve("second"));
+                TableFileStore firstFiles = new TableFileStore(1, first, pool);
+                TableFileStore secondFiles = new TableFileStore(2, second, pool);
+                TableFileWriter writer =
+                        new TableFileWriter(firstFiles, firstFiles.openLease(), table, "t", memory, _ -> {});
+                TableFileWriter rewriter =
+                        new TableFileWriter(secondFiles, secondFiles.openLease(), table, "t", memory, _ -> {})) {
+            writer.submitRows(
+                    table.columns(),
+                    0,
+                    () -> List.of(new Batch(
+                            new ColumnVector[] {
+                                new LongVector(LongStream.range(0, 500_000).toArray(), null)
+                            },
+                            500_000)));
+            rewriter.submitRewrite(writer.waitForFiles(), BitSet.valueOf(new long[] {1}));
+            assertThat(secondFiles.computeStatistics(rewriter.waitForFiles(), column))
+                    .isEqualTo(new ColumnStatistics(1, 499_999, false));
         }
     }
 

@@ -92,7 +92,7 @@ final class TestServer implements AutoCloseable {
                 1,
                 new ConnectorServices(catalogService, host, queries, objectStore, cipher, directory.resolve("spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
-        TableFileStore tableFiles = new TableFileStore(1, objectStore, storage.getBufferPool());
+        TableFileStore tableFiles = addService(new TableFileStore(1, objectStore, storage.getBufferPool()));
         PeerCalls peerCalls = new PeerCalls(transport);
         fileCollector = addService(new TableFileCollector(tableFiles, catalogService, peerCalls));
         SnapshotService snapshots = addService(SnapshotService.start(catalogService, objectStore, storage, host));

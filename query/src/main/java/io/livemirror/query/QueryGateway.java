@@ -4,7 +4,6 @@ import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.memory.RoleMemories;
-import io.livemirror.execution.scheduler.QueryTask;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -25,9 +24,6 @@ public interface QueryGateway {
 
     /** Returns a role's part of that budget, against which its sessions reserve their long values too. */
     RoleMemories.RoleMemory getRoleMemory(QueryOwner owner);
-
-    /** Returns the scheduling state of a statement's work outside its query. */
-    QueryTask createTask(QueryOwner owner);
 
     /** Counts this gateway's queries by the id of their resource group. */
     Map<Integer, GroupLoad> measureGroupLoads();

@@ -216,11 +216,6 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     }
 
     @Override
-    public QueryTask createTask(QueryOwner owner) {
-        return node.scheduler().createTask(false, owner);
-    }
-
-    @Override
     public RoleMemories.RoleMemory getRoleMemory(QueryOwner owner) {
         return node.scheduler().getRoleMemory(owner);
     }

@@ -6,7 +6,6 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
-import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.BinaryFormat;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
@@ -35,7 +34,6 @@ record CopyDecoder(CopyOptions options, TableSchema table, List<ColumnSchema> co
             int rowCount = Math.min(Batch.TARGET_ROW_COUNT, chunk.recordCount() - firstIndex);
             RecordParser parser = new RecordParser(this, chunk.data());
             for (int index = firstIndex; index < firstIndex + rowCount; index++) {
-                ThreadBudget.checkCancellation();
                 try {
                     parser.parseRecord(chunk.bounds()[2 * index], chunk.bounds()[2 * index + 1]);
                 } catch (LivemirrorException e) {

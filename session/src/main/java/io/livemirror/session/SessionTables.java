@@ -113,7 +113,6 @@ final class SessionTables implements AutoCloseable {
                 table.getSchema(),
                 table.formatFileTag(),
                 memory.getResources().getMemory().getPool(),
-                () -> environment.gateway().createTask(memory.getResources().createOwner(false)),
                 quotaCheck);
     }
 

@@ -8,7 +8,7 @@ import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.core.io.IoClass;
+import io.livemirror.core.libc.ThreadPriority;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.objectstore.ObjectStore;
 import io.livemirror.storage.RowGroupReader;
@@ -20,12 +20,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** One node's access to the files of writable tables. Thread-safe. */
-public final class TableFileStore {
+public final class TableFileStore implements AutoCloseable {
     final ObjectStore objectStore;
     final OpenFiles openFiles;
+
+    /** Its threads have the low priority of scans, so that they never delay replay. */
+    final ThreadPoolExecutor executor;
 
     private final int nodeId;
     private final Set<FileLease> leases = ConcurrentHashMap.newKeySet();
@@ -36,6 +43,20 @@ public final class TableFileStore {
         this.nodeId = nodeId;
         this.objectStore = objectStore;
         openFiles = new OpenFiles(objectStore, pool);
+        int threadCount = Math.max(4, Runtime.getRuntime().availableProcessors());
+        ThreadFactory factory =
+                Thread.ofPlatform().name("table-writer-", 0).daemon().factory();
+        executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                worker -> factory.newThread(() -> {
+                    ThreadPriority.lowerCurrentThread();
+                    worker.run();
+                }));
+        executor.allowCoreThreadTimeOut(true);
     }
 
     public FileLease openLease() {
@@ -84,6 +105,11 @@ public final class TableFileStore {
         }
     }
 
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+
     static String formatKeyPrefix(int writerNodeId) {
         return TableFile.KEY_PREFIX + writerNodeId + "/";
     }
@@ -115,7 +141,7 @@ public final class TableFileStore {
     void uploadFile(String key, MemorySegment content, FileLease lease) {
         lease.addKeys(List.of(key));
         try {
-            IoClass.runBlockingTransfer(() -> objectStore.put(key, content));
+            objectStore.put(key, content);
             settledKeys.add(key);
         } catch (IOException e) {
             throw new LivemirrorException(SqlState.IO_ERROR, "cannot write object %s: %s".formatted(key, e), e);

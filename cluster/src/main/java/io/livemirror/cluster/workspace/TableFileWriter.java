@@ -36,10 +36,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Encodes and stores one statement's files in parallel, in bounded memory. That work is scheduled like a scan of the statement's
- * role, so it yields to replay and to short queries. One thread uses a writer, and can be cancelled.
- */
+/** Encodes and stores one statement's files in parallel, in bounded memory. One thread uses it, and can be cancelled. */
 public final class TableFileWriter implements AutoCloseable {
     /** A file within both limits stays in memory until its transaction commits, because most are merged before that. */
     private static final int MAX_STAGED_BYTES = 64 << 10;
@@ -63,9 +60,7 @@ public final class TableFileWriter implements AutoCloseable {
     private final TableSchema table;
     private final String fileTag;
     private final MemoryReservation memory;
-    private final Supplier<QueryTask> queryTaskFactory;
     private final LongConsumer quotaCheck;
-    private final Thread ownerThread = Thread.currentThread();
     private final Queue<Task> tasks = new ArrayDeque<>();
     private final List<TableFile> files = new ArrayList<>();
     private long writtenBytes;
@@ -74,9 +69,6 @@ public final class TableFileWriter implements AutoCloseable {
     private @Nullable Runnable deferredTask;
 
     private volatile boolean isClosed;
-
-    /** Is null until a task needs another thread. */
-    private volatile @Nullable QueryTask queryTask;
 
     private record Task(FutureTask<TableFile> future, long reservedBytes) {}
 
@@ -87,13 +79,11 @@ public final class TableFileWriter implements AutoCloseable {
             TableSchema table,
             String fileTag,
             MemoryPool pool,
-            Supplier<QueryTask> queryTaskFactory,
             LongConsumer quotaCheck) {
         this.store = store;
         this.lease = lease;
         this.table = table;
         this.fileTag = fileTag;
-        this.queryTaskFactory = queryTaskFactory;
         this.quotaCheck = quotaCheck;
         memory = pool.createReservation();
     }
@@ -181,7 +171,7 @@ public final class TableFileWriter implements AutoCloseable {
             memory.resize(byteCount, "writing a file of table " + table.name());
         }
         FutureTask<TableFile> future = new FutureTask<>(() -> {
-            yieldSlot();
+            checkOpen();
             return body.get();
         });
         tasks.add(new Task(future, byteCount));
@@ -190,9 +180,7 @@ public final class TableFileWriter implements AutoCloseable {
 
     private void startDeferredTask() {
         if (deferredTask != null) {
-            QueryTask task = Objects.requireNonNullElseGet(queryTask, queryTaskFactory);
-            queryTask = task;
-            task.startInBackground(deferredTask);
+            store.executor.execute(deferredTask);
             deferredTask = null;
         }
     }
@@ -221,12 +209,7 @@ public final class TableFileWriter implements AutoCloseable {
         }
     }
 
-    /** Lets more urgent work run, and fails if the writer is closed. */
-    private void yieldSlot() {
-        QueryTask task = queryTask;
-        if (task != null && !Thread.currentThread().equals(ownerThread)) {
-            task.yieldSlot();
-        }
+    private void checkOpen() {
         if (isClosed) {
             throw new LivemirrorException(SqlState.QUERY_CANCELED, "the statement has ended");
         }
@@ -296,7 +279,7 @@ public final class TableFileWriter implements AutoCloseable {
                     rowCount < EncodedColumn.BLOCK_ROW_COUNT ? null : DataFileWriter.NEW_SYMBOLS,
                     true);
             for (int index = 0; index < columns.size(); index++) {
-                yieldSlot();
+                checkOpen();
                 writer.writeColumn(columns.get(index).id(), columns.get(index).type(), slices.apply(index));
             }
             writer.finish();

@@ -217,7 +217,8 @@ final class Node {
                 config.node().id(),
                 new ConnectorServices(catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool"))));
         NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
-        TableFileStore tableFiles = new TableFileStore(config.node().id(), objectStore, storage.getBufferPool());
+        TableFileStore tableFiles =
+                addService(new TableFileStore(config.node().id(), objectStore, storage.getBufferPool()));
         PeerCalls peerCalls = new PeerCalls(transport);
         TableFileCollector fileCollector =
                 addService(new TableFileCollector(tableFiles, catalogs, peerCalls).startCollecting());
