@@ -27,3 +27,7 @@ Debezium's topics have no order across partitions, repeat records after a restar
 
 Waiting for every partition's end offset does not prove a snapshot whole, because a record that the producer still retries is in no partition. One partition per topic leaves the same race
 between topics. Debezium's notifications (`TABLE_SCAN_COMPLETED`) have a row count, which could prove it at the price of another required setting; that is not built.
+
+## Speed
+
+`time-kafka 15000`, once, on 4 cores of a busy machine: the source added 5.4 ms at the median and 33 ms at p99. Its thread used 0.18 cores, of which the consumer's `poll` took 37% and parsing 28%.

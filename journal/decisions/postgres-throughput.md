@@ -64,3 +64,7 @@ decodes up to the saved position. The phases, in milliseconds:
 - With 12 shards, heartbeats reach the connector 25 to 70 ms late on average, with gaps of 100 to 400 ms. The writers, two WAL
   senders and the test network's tunnel, about a core, share each source machine. The cause is not isolated, and the run was not repeated with pacing.
 - What sets the remaining tail of four local shards is not isolated.
+- A planned restart still reconnects: a slot has one reader, so the next leader cannot open its stream early. One shard at 4,000 changes a second, on 4 cores of a saturated machine, reached
+  535 ms after a kill, and 287, 1,377 and 195 ms during the three nodes' planned restarts. That run shows little beyond the absence of wrong answers among 39,979.
+- With two shards at 20,000 changes a second, a minute after the start, the stream's threads had 7% of the nodes' profile samples, the JIT 32%, queries 23%, the log 10% and replay 8%.
+  So the CPU target depends little on the connector.
