@@ -18,6 +18,9 @@
 the same change, a predecessor that ends its log record, or for change 1 the LSN of the BEGIN. It runs if a transaction has two BEGINs, no END, or a change of a run that started after its BEGIN.
 END and logical messages have no run's id. After a pause of 50 ms before one, a later row must show that the run has continued, or the heartbeats that Debezium did not reconnect. The remedy is a new snapshot.
 
+**Two faults of the first fix.** It required a run's id on logical messages, which have none. And after a kill under concurrent writers, the transaction topic was hundreds of transactions
+ahead of the lost rows; each was audited for seconds, so the source stood still for over 150 s. A run is now audited only until one of its rows belongs to an applied transaction.
+
 **Not chosen.**
 
 - Refusing every interrupted transaction: on a busy database, nearly each restart would need a snapshot.

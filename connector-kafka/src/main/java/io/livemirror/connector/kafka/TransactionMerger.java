@@ -70,6 +70,10 @@ final class TransactionMerger {
     private final RestartAuditor auditor;
 
     private RestartAuditor.Numbering numbering = new RestartAuditor.Numbering(0, 0, 0);
+
+    /** The latest run with a row of an applied transaction. It and all earlier runs resumed before the next one, so they wrote that whole. */
+    private long resumedRunMillis;
+
     private long offset;
     private int fingerprint;
     private long firstOffset;
@@ -213,6 +217,7 @@ final class TransactionMerger {
             runs.addRecord(end);
             checkRuns(begins, end, runs);
         }
+        resumedRunMillis = Math.max(resumedRunMillis, runs.getLatestRunMillis());
         applied.addTransaction(commit, end.raw().offset());
         offset = end.raw().offset() + 2;
         fingerprint = commit.getFingerprint();
@@ -248,10 +253,12 @@ final class TransactionMerger {
 
     /** Fails if a restart can have made the applied changes differ from the transaction's. */
     private void checkRuns(List<TopicRecord> begins, TopicRecord end, RunTracker runs) throws IOException {
-        long beginMillis = begins.getLast().raw().timestamp();
+        long wholeMillis = Math.max(begins.getLast().raw().timestamp(), resumedRunMillis);
         RunTracker.Pause pause = runs.findLongestPause();
-        boolean needsAudit = runs.getLatestRunMillis() > beginMillis
-                || (pause != null && !hasLaterRowOfRun(beginMillis, runs.getLatestMillis()));
+        boolean needsAudit = runs.getLatestRunMillis() > wholeMillis
+                || (pause != null
+                        && pause.startMillis() >= resumedRunMillis
+                        && !hasLaterRowOfRun(wholeMillis, runs.getLatestMillis()));
         if (needsAudit
                 && !auditTransaction(begins, end, runs.getLatestMillis(), pause).equals(numbering)) {
             throw RestartAuditor.createError(end);
@@ -326,6 +333,9 @@ final class TransactionMerger {
                     if (isCurrent ? numbering.getOrder(head) >= order : !applied.containsTransaction(headCommit)) {
                         found = isCurrent && numbering.getOrder(head) == order ? queue : found;
                         break;
+                    }
+                    if (!isCurrent && !head.isMessage()) {
+                        resumedRunMillis = Math.max(resumedRunMillis, head.getRunStartMillis());
                     }
                     lastCommits.merge(head.raw().topic(), headCommit, (old, next) -> old.isAfter(next) ? old : next);
                 }
