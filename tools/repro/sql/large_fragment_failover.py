@@ -17,6 +17,10 @@ QUERY = (f"SELECT a.id, b.amount, rpad(a.amount::text, {ROW_BYTES}, b.id::text) 
          f"FROM item a JOIN item b ON b.id = {ROW_COUNT - 1} - a.id")
 
 
+def read_written_bytes(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/io").read_text().split()[3])
+
+
 def main() -> tuple[bool, str]:
     with create_fault_cluster() as cluster:
         cluster.extra_config.append('spill_limit = "5g"')
@@ -26,17 +30,17 @@ def main() -> tuple[bool, str]:
         cluster.require_exact_result(1, 2, 3)
         serving_ids = cluster.get_node_ids(1, source.name, "serving_node_ids")
         gateway_id, = {1, 2, 3} - set(serving_ids)
-        worker = cluster.processes[serving_ids[0]]
         row_ids: list[int] = []
         with cluster.open_connection(gateway_id, 170) as connection:
             connection.execute("SET statement_timeout = 0")
             connection.execute("BEGIN")
             for result in connection.stream(QUERY, 1000):
                 if not row_ids and "--control" not in sys.argv:
-                    sent_bytes = int(Path(f"/proc/{worker.pid}/io").read_text().split()[3])
+                    # The gateway can choose either replica.
+                    sent_bytes, worker_id = max((read_written_bytes(cluster.processes[node_id].pid), node_id) for node_id in serving_ids)
                     require(1 << 30 < sent_bytes < ROW_COUNT * ROW_BYTES, f"the fragment must be in progress, but {sent_bytes=}")
-                    worker.send_signal(signal.SIGSTOP if "--pause" in sys.argv else signal.SIGKILL)
-                    log_event(f"node_id={serving_ids[0]} failed after {sent_bytes=}")
+                    cluster.processes[worker_id].send_signal(signal.SIGSTOP if "--pause" in sys.argv else signal.SIGKILL)
+                    log_event(f"node_id={worker_id} failed after {sent_bytes=}")
                 for row_id, amount, text in result.rows:
                     row_ids.append(int(row_id))
                     joined_id = ROW_COUNT - 1 - row_ids[-1]
