@@ -5,15 +5,22 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.cluster.backup.BackupProgress;
 import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.objectstore.DirectoryObjectStore;
+import io.livemirror.server.http.AdministrationClient;
+import io.livemirror.server.local.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,10 +88,39 @@ class NamedSnapshotTest {
         try (TestCluster restored = new TestCluster(restoredDirectory, 1, "1g")) {
             checkSnapshots(restored);
             assertThat(listKeys(objects)).anyMatch(key -> key.startsWith("sources/5/"));
-            restored.execute("DROP SNAPSHOT first, second");
+            dropSnapshotsDuringBackup(restored, restoredDirectory);
             waitUntil(() ->
                     assertThat(listKeys(objects)).noneMatch(key -> key.matches("(holds|snapshots|sources/5)/.*")));
         }
+    }
+
+    /** The backup must still hold each object that it has yet to copy. */
+    private static void dropSnapshotsDuringBackup(TestCluster cluster, Path clusterDirectory) throws Exception {
+        Path objects = clusterDirectory.resolve("objects");
+        AdministrationClient node = new AdministrationClient(
+                new LocalCluster(clusterDirectory).readCredentials(),
+                "127.0.0.1:" + cluster.getNode(1).httpPort());
+        Map<String, Object> request = Map.of("backup_id", "running");
+        List<String> backupKeys = new ArrayList<>();
+        waitUntil(() -> {
+            BackupProgress progress = node.performAction("backup-cut", request, BackupProgress.class);
+            assertThat(progress.manifest()).as(progress.obstacle()).isNotNull();
+            backupKeys.addAll(Objects.requireNonNull(progress.manifest()).listKeys());
+        });
+        cluster.execute("DROP SNAPSHOT first, second");
+        waitUntil(() ->
+                assertThat(listKeys(objects)).noneMatch(key -> key.matches("snapshots/.*|holds/\\d+/snapshot-.*")));
+        List<String> heldKeys = new ArrayList<>();
+        for (String key : listKeys(objects)) {
+            if (key.startsWith("holds/")) {
+                heldKeys.addAll(Files.readAllLines(objects.resolve(key)));
+            }
+        }
+        assertThat(backupKeys)
+                .anyMatch(key -> key.startsWith("sources/5/"))
+                .isSubsetOf(heldKeys)
+                .isSubsetOf(listKeys(objects));
+        node.performAction("backup-end", request, Map.class);
     }
 
     private static void checkSnapshots(TestCluster cluster) throws Exception {

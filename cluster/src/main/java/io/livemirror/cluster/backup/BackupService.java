@@ -130,12 +130,16 @@ public final class BackupService implements AutoCloseable {
         if (obstacle != null) {
             return new BackupProgress(null, obstacle);
         }
+        Map<String, byte[]> snapshotObjects = tryHoldSnapshots(backupId, backup.snapshots, catalog);
+        if (snapshotObjects == null) {
+            return new BackupProgress(null, "named snapshots keep being dropped");
+        }
         BackupManifest manifest = new BackupManifest(
                 catalog.identity().incarnationId(),
                 CatalogStore.encodeCatalog(catalog),
                 backup.selection.computeCutMicros(catalog),
                 backup.selection.listSourceCuts(),
-                readSmallObjects(backup.snapshots, catalog));
+                readSmallObjects(snapshotObjects));
         if (!catalogs.refresh().sources().equals(catalog.sources())) {
             return new BackupProgress(null, "the sources keep changing");
         }
@@ -204,14 +208,32 @@ public final class BackupService implements AutoCloseable {
                                 .thenComparingLong(CheckpointReport::savedSequence))));
     }
 
-    private Map<String, byte[]> readSmallObjects(List<NamedSnapshot> snapshots, Catalog catalog) throws IOException {
+    /** Holds the ready {@code snapshots} that {@code catalog} has, and returns their small objects, or null if one was dropped first. */
+    private @Nullable Map<String, byte[]> tryHoldSnapshots(
+            UUID backupId, List<NamedSnapshot> snapshots, Catalog catalog) throws IOException {
+        List<NamedSnapshot> included = snapshots.stream()
+                .filter(snapshot -> snapshot.state() == NamedSnapshot.State.READY
+                        && catalog.snapshots().contains(snapshot))
+                .toList();
         Map<String, byte[]> objects = new TreeMap<>();
-        for (NamedSnapshot snapshot : snapshots) {
-            if (snapshot.state() == NamedSnapshot.State.READY
-                    && catalog.snapshots().contains(snapshot)) {
+        try {
+            for (NamedSnapshot snapshot : included) {
                 objects.putAll(new SnapshotObjects(objectStore).readObjects(snapshot.id()));
             }
+        } catch (NoSuchFileException e) {
+            if (catalogs.refresh().snapshots().containsAll(included)) {
+                throw e;
+            }
+            return null;
         }
+        for (int sourceId : SnapshotObjects.listHeldSourceIds(objects.keySet())) {
+            holds.writeSnapshotHold(backupId, sourceId, SnapshotObjects.listHeldKeys(objects, sourceId));
+        }
+        return catalogs.refresh().snapshots().containsAll(included) ? objects : null;
+    }
+
+    private Map<String, byte[]> readSmallObjects(Map<String, byte[]> snapshotObjects) throws IOException {
+        Map<String, byte[]> objects = new TreeMap<>(snapshotObjects);
         for (String prefix : SMALL_OBJECT_PREFIXES) {
             for (String key : objectStore.list(prefix)) {
                 try {

@@ -59,6 +59,13 @@ public record SnapshotObjects(ObjectStore store) {
                         .skip(1));
     }
 
+    /** Like {@link #streamHeldKeys}, for one source. */
+    public static List<String> listHeldKeys(Map<String, byte[]> objects, int sourceId) {
+        Map<String, byte[]> holds = new TreeMap<>(objects);
+        holds.keySet().removeIf(key -> !key.startsWith(HOLD_PREFIX + sourceId + "/"));
+        return streamHeldKeys(holds).distinct().toList();
+    }
+
     /** Returns the sources that have a hold among {@code keys}. */
     public static Set<Integer> listHeldSourceIds(Set<String> keys) {
         return keys.stream()
