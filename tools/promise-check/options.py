@@ -102,6 +102,9 @@ def parse_options(description):
     parser.add_argument("--background-rows", type=int, default=1_000_000, help="its preloaded rows")
     parser.add_argument("--background-sources", type=int, default=48, help="its source count")
     parser.add_argument("--external-generators", action="store_true", help="wait for that load instead of starting it")
+    parser.add_argument(
+        "--query-clients", choices=["also", "none", "only"], default="also", help="with --server, to use two machines"
+    )
     parser.add_argument("--recovery-timeout", type=int, default=90, help="seconds in which service must resume")
     parser.add_argument("--statement-timeout", default="30s", help="each session's statement_timeout")
     parser.add_argument("--time-limit", type=int, default=3_000, help="seconds after which no further fault starts")
@@ -132,6 +135,8 @@ def parse_options(description):
             parser.error(f"--{name.replace('_', '-')} cannot be combined with --upgrade-from or {RESENDING_PROCEDURES}")
     if options.server and (options.weed or options.partitions):
         parser.error("--server cannot be combined with --weed or --partitions")
+    if options.query_clients != "also" and not options.server:
+        parser.error(f"--query-clients={options.query_clients} needs --server")
     if options.server and not set(options.faults) <= set(CLIENT_FAULTS):
         parser.error(f"with --server, --faults must be among {CLIENT_FAULTS}")
     options.deadline = time.monotonic() + options.time_limit

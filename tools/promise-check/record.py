@@ -49,6 +49,40 @@ CLIENT_GROUPS = [
 ]
 
 
+def start_process(target, *arguments):
+    process = multiprocessing.Process(target=target, args=arguments, daemon=True)
+    process.start()
+    return process
+
+
+def start_clients(options, stop_event):
+    skipped_classes = {"also": [], "none": [QueryClient], "only": [WorkspaceClient, SnapshotClient]}
+    return [
+        start_process(run_clients, client_class, roles, client_count, options, stop_event)
+        for option_name, client_class, roles, client_count in CLIENT_GROUPS
+        if (option_name is None or getattr(options, option_name))
+        and client_class not in skipped_classes[options.query_clients]
+    ]
+
+
+def load_password(options):
+    if options.tls:
+        os.environ["LIVEMIRROR_PASSWORD"] = (options.security_directory / "admin.password").read_text().strip()
+
+
+def record_queries(options):
+    """Runs only the query clients, until SIGUSR1."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    load_password(options)
+    ExternalCluster(options).start_nodes()
+    stop_event = multiprocessing.Event()
+    clients = start_clients(options, stop_event)
+    signal.sigwait([signal.SIGUSR1])
+    stop_event.set()
+    for process in clients:
+        process.join()
+
+
 def run_sender(sender_class, *arguments):
     sender_class(*arguments).run_loop()
 
@@ -96,7 +130,6 @@ def start_databases(options, exit_stack):
 
 
 def record_run(options, exit_stack):
-    options.record_directory.mkdir(parents=True)
     events = EventLog(options.record_directory, "scenario")
     events.append_event(
         "start",
@@ -111,18 +144,12 @@ def record_run(options, exit_stack):
         cluster = ExternalCluster(options)
     else:
         cluster = LocalCluster(options, S3Store(options, exit_stack) if options.weed else DirectoryStore(options))
-    if options.tls:
-        os.environ["LIVEMIRROR_PASSWORD"] = (options.security_directory / "admin.password").read_text().strip()
+    load_password(options)
     database_servers = start_databases(options, exit_stack)
     kafka = KafkaServers(options, database_servers, exit_stack) if options.kafka else None
     background_load, command_pipes, senders, clients = BackgroundLoad(options, events), {}, [], []
     scenario = ProcedureScenario(options, cluster, events, command_pipes, database_servers, kafka, network)
     stop_event = multiprocessing.Event()
-
-    def start_process(target, *arguments):
-        process = multiprocessing.Process(target=target, args=arguments, daemon=True)
-        process.start()
-        return process
 
     def create_sender(sender_class, source, address):
         command_pipes[source], sender_pipe = multiprocessing.Pipe()
@@ -154,9 +181,7 @@ def record_run(options, exit_stack):
         if options.background_rate:
             background_load.start_sender(scenario, servers)
         scenario.create_schema()
-        for option_name, *group in CLIENT_GROUPS:
-            if option_name is None or getattr(options, option_name):
-                clients.append(start_process(run_clients, *group, options, stop_event))
+        clients += start_clients(options, stop_event)
         for source in [*options.pushed_source_names, TEMPORARY_SOURCE]:
             create_sender(Sender, source, servers)
         start_sampler(scenario.record_progress)
@@ -183,6 +208,9 @@ def record_run(options, exit_stack):
 
 def run_recorder():
     options = parse_options(__doc__)
+    options.record_directory.mkdir(parents=True)
+    if options.query_clients == "only":
+        return record_queries(options)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # Lets each process end the programs that it started.
     with ExitStack() as exit_stack:
         record_run(options, exit_stack)
