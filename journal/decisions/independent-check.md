@@ -308,3 +308,28 @@ per peer is the first thing to try.
 Two runs at 3.5 million changes a second on 32 cores were aborted, because the busiest source never caught up after a fault. The nodes, the generator, SeaweedFS,
 four databases and Kafka had saturated the cores and the one disk. Does a cluster with spare capacity keep every promise at that rate, through real partitions and
 power losses?
+
+### What the tool gained
+
+A fifth model, which wrote none of the product, added MySQL and Kafka sources, scan workers, indexes, writable tables, named snapshots and partitions.
+
+- **Partitions** are nftables rules in a private network namespace, which find a node's connections by its group id. Proxies were the alternative, but a node
+  advertises its own address to senders, and Python would not carry this rate.
+- **MySQL and Kafka** use the model of PostgreSQL: a transaction becomes visible between the times before and after its `COMMIT`. That held for Debezium too.
+- **A recovery timeout no longer ends the run.** It fails, and its saved data is still compared.
+- **One rule was relaxed.** A statement timeout is allowed while no probe on its node has reached its `min_snapshot_timestamp`. The manual says so, and runs 16 to 21
+  reported it as a violation. A mutation shows that a later timeout is still reported.
+
+### Runs
+
+Commits are those of the product. All runs from 37 on had TLS and S3. *Slowed* runs had a temporary copy of the tool with heartbeats every 40 to 50 ms and 2 s instead of 200 ms as its test of
+recovery, because their cores were shared at a load average of 100 to 400. They say nothing about lag.
+
+| Run | Commit | Cores | Changes/s applied | Faults | Answers compared | Healthy p99 lag | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 36 | 19048705 | 4 to 8, shared | Under 2,000 | None | | | Four attempts never became fresh or were stopped. Two more ended on the tool's own bugs. |
+| 37 | 19048705 | 8, slowed | 760 | 14 | 11,122 | 804 ms | One scan timed out, 4 s after a wait of 26 s for a crashed broker. All 35 mutations were detected. |
+| 38 | 4fcf5666 | 8, slowed | 2,600 | 3 | 3,730 | 905 ms | The tables were too small for an index run. |
+| 39 | 4fcf5666 | 32 | 3,390,000 | 2 of 16 | 38,837 | 1,268 ms | **Stopped** at 42 GB of disk, 160 s after a kill, with one source 35 s behind. No final state. Findings 27 to 29. |
+| 40 | 4fcf5666 | 32 | 3,290,000 | 3 of 11 | 12,867 | 3,780 ms | **Aborted**: not fresh 60 s after a pause of 4 s. It had one worker and 40% of the queries. Finding 27. |
+| 41 | 2239bcc4 | 15 machines | 3,509,540 | 19 | 183,418 | 93 ms | **Completed.** It failed the lag limit, and six writes got `58030` when the S3 server's disk filled. Finding 30. |
