@@ -8,6 +8,7 @@ from change_generator import SCHEMA
 from sql_connection import SqlConnection
 
 UNPRIVILEGED_ID = 65534  # PostgreSQL refuses to run as root.
+PUBLICATION_NAME = "dbz_publication"  # Debezium's default, which the manual's heartbeat query names.
 KEY_COLUMNS = {"account": "account_id", "tag": "name, slot", "counter": "counter_id"}
 
 
@@ -18,13 +19,13 @@ class PostgresServer:
         self.program_directory = options.postgres_bin
         self.directory = options.record_directory / "data" / source
         self.host, self.port = options.host, port
-        self.source_clause = f"FROM POSTGRES 'postgresql://livemirror@{self.host}:{port}/postgres' PUBLICATION 'mirror'"
+        url = f"postgresql://livemirror@{self.host}:{port}/postgres"
+        self.source_clause = f"FROM POSTGRES '{url}' PUBLICATION '{PUBLICATION_NAME}'"
         self.debezium_settings = {
             "connector.class": "io.debezium.connector.postgresql.PostgresConnector",
             "database.user": "livemirror",
             "database.dbname": "postgres",
             "plugin.name": "pgoutput",
-            "publication.name": "mirror",
             "interval.handling.mode": "string",
             "include.unknown.datatypes": "true",
         }
@@ -41,7 +42,7 @@ class PostgresServer:
         self.start_server()
         exit_stack.callback(self.kill_server)
         with self.open_connection() as connection:
-            connection.fetch_rows(f"{SCHEMA}; CREATE PUBLICATION mirror FOR ALL TABLES")
+            connection.fetch_rows(f"{SCHEMA}; CREATE PUBLICATION {PUBLICATION_NAME} FOR ALL TABLES")
 
     def run_program(self, name, *arguments):
         command = [self.program_directory / name, "-D", self.directory, *arguments]
