@@ -45,7 +45,8 @@ class WorkspaceClient(QueryClient):
         else:
             commit_time = get_time()
             reply = session.execute_sql("COMMIT")
-        session.record_reply("write", write_id, send_time, reply, "table_write", commit_time=commit_time)
+        name = "join" if saves_result else "write"
+        session.record_reply(name, write_id, send_time, reply, "table_write", commit_time=commit_time)
         if commit_time and not reply.sqlstate:
             read_entries(session)
             if saves_result:
