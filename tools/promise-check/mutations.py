@@ -110,6 +110,12 @@ MUTATIONS = [
         select_answers(role="saved_state"),
         lambda e: {"sqlstate": "57014", "message": "timeout", "settings": {"min_snapshot_timestamp": 1}},
     ),
+    (
+        "a refusal for an old catalog without max_staleness",
+        promises.check_errors,
+        select_answers(role="saved_state"),
+        lambda e: {"sqlstate": "55000", "message": "cannot load version 2", "time": e["time"] + 1_000_000},
+    ),
     ("too much memory", promises.check_memory_bound, select_events("memory"), lambda e: {"anonymous_bytes": 1 << 50}),
     ("an incomplete run", promises.check_coverage, select_events("end"), lambda e: {"type": "aborted"}),
 ]

@@ -11,6 +11,7 @@ from queries import QUERIES
 from sql_connection import CONNECTION_LOST
 
 LAG_LIMIT_MICROSECONDS = 50_000
+CATALOG_TIMEOUT_MICROSECONDS = 250_000  # For a query with max_staleness, whose gateway lacks the newest catalog.
 SOURCE_PATTERN = r"(modelled|postgres|mysql|shard)_(\d\d|temporary)"
 EXPECTED_INGEST_MESSAGES = {
     "incomplete_input": r"inside|incomplete",
@@ -249,6 +250,9 @@ def get_allowed_sqlstates(history, event):
         allowed.add("58030")  # See "The object store is down" in docs/operations.md.
     if any(source in event["message"] for source in history.get_reloaded_kafka_sources(event)):
         allowed.add("55000")
+    if "cannot load version" in event["message"] and get_staleness_limit(event):
+        if event["time"] - event["send_time"] >= CATALOG_TIMEOUT_MICROSECONDS:
+            allowed.add("55000")
     if event["sqlstate"] == "57014" and awaits_minimum_timestamp(history, event):
         allowed.add("57014")
     if event["role"] == "table_writer":
