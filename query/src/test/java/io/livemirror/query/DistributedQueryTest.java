@@ -233,6 +233,8 @@ final class DistributedQueryTest extends QueryTestBase {
     @Test
     void nearlyFullDiskEndsTheOldestSnapshot() throws InterruptedException {
         QueryResult result = startSuspendedScan();
+        // A statement whose lease is not yet confirmed would start again instead.
+        assertThat(result.waitForSnapshot()).hasValue(1000);
         cluster.freeDiskBytes.set(1 << 20);
         cluster.disk.refreshFreeBytes();
         waitUntil(() -> cluster.services.values().stream()

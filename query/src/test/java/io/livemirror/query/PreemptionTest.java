@@ -48,18 +48,24 @@ final class PreemptionTest extends QueryTestBase {
             cursor.waitForSnapshot();
             waitUntil(() -> service.getReservedMemoryBytes() > 300 << 10);
 
-            QueryTask waiter = service.getNode().scheduler().createTask(false, createOwner(2, waiterStartMicros));
-            Runnable reserveAllMemory = () -> {
-                try (MemoryReservation reservation = waiter.getMemory().createReservation()) {
-                    reservation.resize((long) (0.9 * service.getMemoryPool().getLimitBytes()), "a test");
-                }
-            };
-
-            assertThat(CompletableFuture.runAsync(reserveAllMemory, waiter::start))
-                    .succeedsWithin(Duration.ofSeconds(60));
-            assertThat(gateway.getSpilledBytes()).isPositive();
+            // Until its window is full, a fragment releases its memory between two waits, and a reservation then needs
+            // no preemption.
+            waitUntil(() -> {
+                reserveAllMemory(service, waiterStartMicros);
+                return gateway.getSpilledBytes() > 0;
+            });
             assertIdRange(cursor, 3 * ROW_COUNT);
         }
         waitUntil(() -> gateway.getSpilledBytes() == 0);
+    }
+
+    private static void reserveAllMemory(QueryService service, long waiterStartMicros) {
+        QueryTask waiter = service.getNode().scheduler().createTask(false, createOwner(2, waiterStartMicros));
+        Runnable reservationTask = () -> {
+            try (MemoryReservation reservation = waiter.getMemory().createReservation()) {
+                reservation.resize((long) (0.9 * service.getMemoryPool().getLimitBytes()), "a test");
+            }
+        };
+        assertThat(CompletableFuture.runAsync(reservationTask, waiter::start)).succeedsWithin(Duration.ofSeconds(60));
     }
 }
