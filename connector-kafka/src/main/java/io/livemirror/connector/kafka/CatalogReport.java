@@ -27,13 +27,15 @@ record CatalogReport(
     /**
      * @param rootOid that of the partitioned table to which it belongs, or else its own
      * @param isParent whether it has inheritance children
+     * @param publicationVersion identifies the catalog rows through which it is published; null unless all its changes are
+     * @param isListed whether it is published only by its name or its root's, and so not from its creation
      * @param columnNumbers also has the columns of earlier reports; empty for a partition
      */
-    record Table(long oid, long rootOid, boolean isParent, boolean isPublished, Map<String, Integer> columnNumbers) {
+    record Table(long oid, long rootOid, boolean isParent, @Nullable String publicationVersion, boolean isListed, Map<String, Integer> columnNumbers) {
         Table withEarlierColumns(@Nullable Table previous) {
             Map<String, Integer> numbers = new TreeMap<>(previous == null ? Map.of() : previous.columnNumbers);
             numbers.putAll(columnNumbers);
-            return new Table(oid, rootOid, isParent, isPublished, numbers);
+            return new Table(oid, rootOid, isParent, publicationVersion, isListed, numbers);
         }
     }
 
@@ -63,7 +65,8 @@ record CatalogReport(
                                 table.required(2).asLong(),
                                 table.required(3).asLong(table.required(2).asLong()),
                                 table.required(4).asBoolean(),
-                                table.required(5).asBoolean(),
+                                table.required(5).path(0).textValue(),
+table.required(5).path(1).asBoolean(),
                                 parseObject(table.required(6), JsonNode::asInt)));
             }
             return new CatalogReport(parseObject(report.required("labels"), JsonNode::asText), tablesByName, Map.of());

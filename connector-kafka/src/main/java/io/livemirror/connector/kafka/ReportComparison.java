@@ -4,6 +4,7 @@ import io.livemirror.connector.kafka.CatalogReport.Table;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds the tables whose rows DDL has changed without a record, between two consecutive {@link CatalogReport}s. */
 final class ReportComparison {
     private static final String REPLACED = "was dropped, renamed or replaced; " + TopicTables.SNAPSHOT_REMEDY;
+    private static final String UNPUBLISHED =
+            "is or was outside the publication that heartbeat.action.query names; let that publish all its rows and operations, and " + TopicTables.SNAPSHOT_REMEDY;
     private static final String REPARTITIONED =
             "had a partition attached, detached or dropped; " + TopicTables.SNAPSHOT_REMEDY;
 
@@ -78,14 +81,9 @@ final class ReportComparison {
                     "has inheritance children, whose changes Debezium does not send for it; add it to excluded_tables, or remove the inheritance and "
                             + TopicTables.SNAPSHOT_REMEDY);
         }
-        if (!table.isPublished()) {
-            problemsByName.putIfAbsent(
-                    name,
-                    "is or was outside the publication that heartbeat.action.query names; add it to that, and "
-                            + TopicTables.SNAPSHOT_REMEDY);
-        }
         String rootName = nextNamesByOid.getOrDefault(table.rootOid(), name);
         Table old = previous.tablesByName().get(previousNamesByOid.getOrDefault(table.oid(), name));
+        checkPublication(name, rootName, old, table);
         boolean isAttached = table.rootOid() != table.oid() && (old == null || old.rootOid() != table.rootOid());
         if (isAttached && (definitions.containsKey(name) || problemsByName.containsKey(name))) {
             problemsByName.putIfAbsent(rootName, REPARTITIONED);
@@ -95,6 +93,21 @@ final class ReportComparison {
         }
         checkColumns(
                 name, previous.tablesByName().get(rootName), next.tablesByName().getOrDefault(rootName, table));
+    }
+
+    /** A table can have left the publication and returned between the reports, or have had rows before it joined. */
+    private void checkPublication(String name, String rootName, @Nullable Table old, Table table) {
+        boolean hasGap = old == null
+                ? table.isListed() && table.rootOid() == table.oid()
+                : old.oid() == table.oid()
+                        && old.rootOid() == table.rootOid()
+                        && !Objects.equals(old.publicationVersion(), table.publicationVersion());
+        if (hasGap || table.publicationVersion() == null) {
+            problemsByName.putIfAbsent(name, UNPUBLISHED);
+        }
+        if (hasGap) {
+            problemsByName.putIfAbsent(rootName, UNPUBLISHED);
+        }
     }
 
     private void checkColumns(String name, @Nullable Table oldRoot, Table root) {

@@ -212,6 +212,10 @@ class KafkaSourceTest extends KafkaTestBase {
                 ALTER TABLE @ ATTACH PARTITION @_other FOR VALUES IN (5) | @
                 ALTER TABLE @ DROP a; ALTER TABLE @ ADD a int | @
                 ALTER PUBLICATION mirror DROP TABLE @ | @
+                ALTER PUBLICATION mirror DROP TABLE @; UPDATE @ SET a = 2; ALTER PUBLICATION mirror ADD TABLE @ | @
+                ALTER PUBLICATION mirror DROP TABLE @; ALTER PUBLICATION mirror ADD TABLE @ WHERE (id = 1) | @
+                ALTER TABLE @ DETACH PARTITION @_low; UPDATE @_low SET a = 2; ALTER TABLE @ ATTACH PARTITION @_low FOR VALUES IN (1, 2) | @
+                CREATE TABLE @_new (code int PRIMARY KEY); INSERT INTO @_new VALUES (1); ALTER PUBLICATION mirror ADD TABLE @_new; INSERT INTO @_new VALUES (2) | @_new
                 """.lines().map(line -> line.split(" \\| ", -1)).toList();
         try (TestPostgres postgres = new TestPostgres()) {
             PostgresShard shard = createShard(postgres);
@@ -238,6 +242,8 @@ class KafkaSourceTest extends KafkaTestBase {
                 waitUntil(() -> assertRefused(failedName, "snapshot.mode=always"));
             }
             assertEqualAfterLoad(shard, "TABLE " + unaffected);
+            shard.execute("ALTER PUBLICATION mirror SET (publish = 'insert')");
+            waitUntil(() -> assertRefused(unaffected, "all its rows and operations"));
         }
     }
 
