@@ -30,6 +30,9 @@ Each row is one run of `bench --nodes 1 --sources 12 --rows 45000000 --rate 3000
 
 Reading one value of a block in the page cache took 5.2 µs and 1,500 bytes of garbage. Keeping the block's header made that 5.0 µs and 1,140 bytes. The second `cachestat` call, which was 11% of the samples, was then removed; that was not timed.
 
+**At full size `4g` still fails.** A run of 150 s that probably lacked the last row's change had a p99 lag of 131 ms in its first minute, and probes that timed out from 120 s. It took 12.2 CPU seconds per million:
+8.4 cores for replay, 5.7 for the collector and 0.8 for query threads. The other full-size runs were not repeated, so the saving of copies after a catch-up is not measured.
+
 ## Wrong guesses, and what was not built
 
 - **`HeapGuard` was not the cause.** In a thread dump, one query waited in it, and 16 for a slot. The cores were full.

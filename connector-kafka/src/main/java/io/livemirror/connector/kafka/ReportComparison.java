@@ -97,10 +97,9 @@ final class ReportComparison {
 
     /** A table can have left the publication and returned between the reports, or have had rows before it joined. */
     private void checkPublication(String name, String rootName, @Nullable Table old, Table table) {
-        boolean hasGap = old == null
+        boolean hasGap = old == null || old.oid() != table.oid()
                 ? table.isListed() && table.rootOid() == table.oid()
-                : old.oid() == table.oid()
-                        && old.rootOid() == table.rootOid()
+                : old.rootOid() == table.rootOid()
                         && !Objects.equals(old.publicationVersion(), table.publicationVersion());
         if (hasGap || table.publicationVersion() == null) {
             problemsByName.putIfAbsent(name, UNPUBLISHED);
