@@ -31,7 +31,13 @@ record CatalogReport(
      * @param isListed whether it is published only by its name or its root's, and so not from its creation
      * @param columnNumbers also has the columns of earlier reports; empty for a partition
      */
-    record Table(long oid, long rootOid, boolean isParent, @Nullable String publicationVersion, boolean isListed, Map<String, Integer> columnNumbers) {
+    record Table(
+            long oid,
+            long rootOid,
+            boolean isParent,
+            @Nullable String publicationVersion,
+            boolean isListed,
+            Map<String, Integer> columnNumbers) {
         Table withEarlierColumns(@Nullable Table previous) {
             Map<String, Integer> numbers = new TreeMap<>(previous == null ? Map.of() : previous.columnNumbers);
             numbers.putAll(columnNumbers);
@@ -66,7 +72,7 @@ record CatalogReport(
                                 table.required(3).asLong(table.required(2).asLong()),
                                 table.required(4).asBoolean(),
                                 table.required(5).path(0).textValue(),
-table.required(5).path(1).asBoolean(),
+                                table.required(5).path(1).asBoolean(),
                                 parseObject(table.required(6), JsonNode::asInt)));
             }
             return new CatalogReport(parseObject(report.required("labels"), JsonNode::asText), tablesByName, Map.of());

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class ReportComparison {
     private static final String REPLACED = "was dropped, renamed or replaced; " + TopicTables.SNAPSHOT_REMEDY;
     private static final String UNPUBLISHED =
-            "is or was outside the publication that heartbeat.action.query names; let that publish all its rows and operations, and " + TopicTables.SNAPSHOT_REMEDY;
+            "is or was outside the publication that heartbeat.action.query names; let that publish all its rows and operations, and "
+                    + TopicTables.SNAPSHOT_REMEDY;
     private static final String REPARTITIONED =
             "had a partition attached, detached or dropped; " + TopicTables.SNAPSHOT_REMEDY;
 
