@@ -26,6 +26,6 @@ Its cost on a large catalog is not measured. `relfilenode` would show `ALTER ...
 An independent test with Debezium found eight silent wrong answers, with a publication that lists its tables and has `publish_via_partition_root`.
 
 - **Fixed:** a table that left the publication, or a partition that was detached, and returned between two reports; a table that was created, filled and published in one transaction; a row filter;
-  and `publish = 'insert'`. The report now identifies the catalog rows through which a table is published. `KafkaSourceTest.ddlWithoutRecordsFailsOnlyItsTables` has the cases.
-- **Still assumed,** in guarantees.md: `ALTER ... USING` with the same type, a `TRUNCATE` of one partition, and a table that is created, filled and attached between two reports. A file node would show the
+  and `publish = 'insert'`. The report now identifies the catalog rows through which a table is published. `KafkaSourceTest.ddlWithoutRecordsFailsOnlyItsTables` has the cases. A label that is renamed and renamed back now shows by its `xmin`.
+- **Open,** as `kafka/ddl_changes_rows_silently.py` shows: `ALTER ... USING` with the same type, a `TRUNCATE` of one partition, and a table that is created, filled and attached between two reports. A file node would show the
   first two, but `VACUUM FULL` changes it too.

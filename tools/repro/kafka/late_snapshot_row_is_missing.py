@@ -4,7 +4,6 @@
 The script writes Debezium's records itself, and withholds the second row of one table. `--control` sends it in time.
 """
 
-import os
 import subprocess
 import sys
 import time
@@ -13,25 +12,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from cluster import encode_json, find_base_port, get_micros, run_main, start_cluster, wait_until
+from kafka_processes import start_broker, start_class
 
-RUN_CLASS = os.environ.get("LIVEMIRROR_TEST_TOOLS", "/var/tmp/livemirror-test-tools") + "/kafka/bin/run-class"
 FIELDS = [{"field": "id", "type": "int32", "parameters": {"__debezium.source.column.type": "INT"}}]
 
 
-def start_class(cleanup: ExitStack, directory: Path, *arguments: str) -> subprocess.Popen:
-    process = subprocess.Popen([RUN_CLASS, "-XX:TieredStopAtLevel=1", *arguments], cwd=directory, text=True, bufsize=1,
-                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-    cleanup.callback(process.wait)
-    cleanup.callback(process.kill)
-    return process
-
-
 def start_producer(cleanup: ExitStack, directory: Path, port: int) -> subprocess.Popen:
-    (directory / "broker.properties").write_text(
-        f"process.roles=broker,controller\nnode.id=1\nlog.dirs=kafka\ncontroller.listener.names=CONTROLLER\n"
-        f"controller.quorum.voters=1@127.0.0.1:{port + 1}\nlisteners=PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{port + 1}\n")
-    start_class(cleanup, directory, "kafka.tools.StorageTool", "format", "-t", "A" * 21 + "g", "-c", "broker.properties").communicate()
-    start_class(cleanup, directory, "kafka.Kafka", "broker.properties")
+    start_broker(cleanup, directory, port)
     return start_class(cleanup, directory, str(Path(__file__).resolve().parent / "ProduceLines.java"), f"127.0.0.1:{port}")
 
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The part of PostgreSQL's catalog that decides answers, and that no change record shows. The heartbeat query in docs/kafka.md sends it
  * as a logical decoding message, once for each connection and then whenever it changes.
  *
- * @param labelsByOid the labels of all enums
+ * @param labelsByOid the labels of all enums, each with a comma and its xmin, which shows a rename that was undone
  * @param problemsByName why each table lacks changes, by this or an earlier report since the snapshot
  */
 record CatalogReport(

@@ -187,7 +187,7 @@ class KafkaSourceTest extends KafkaTestBase {
             waitUntil(() -> assertRefused("later_parent", "inheritance children"));
             assertEqualAfterLoad(shard, "TABLE labeled");
             cluster.getProcesses().stop();
-            shard.execute("ALTER TYPE state RENAME VALUE 'paid' TO 'settled'");
+            shard.execute("ALTER TYPE state RENAME VALUE 'paid' TO 'settled'; ALTER TYPE state RENAME VALUE 'settled' TO 'paid'");
             cluster.startStoppedNodes();
             waitUntil(() -> assertRefused("labeled", "label was renamed"));
 
