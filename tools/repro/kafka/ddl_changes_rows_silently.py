@@ -30,12 +30,14 @@ def start_debezium(cleanup: ExitStack, directory: Path, port: int, database: Dat
     converter = "org.apache.kafka.connect.json.JsonConverter"
     (directory / "worker.properties").write_text(
         f"bootstrap.servers=127.0.0.1:{port}\nlisteners=http://127.0.0.1:{port + 2}\nplugin.path={KAFKA_DIRECTORY}/plugins\n"
-        f"plugin.discovery=service_load\nkey.converter={converter}\nvalue.converter={converter}\noffset.storage.file.filename=offsets\n")
+        f"plugin.discovery=service_load\nkey.converter={converter}\nvalue.converter={converter}\noffset.storage.file.filename=offsets\n"
+        "value.converter.replace.null.with.default=false\n")
     (directory / "shop.properties").write_text(
         f"name=shop\ntopic.prefix=shop\nconnector.class=io.debezium.connector.postgresql.PostgresConnector\nplugin.name=pgoutput\n"
         f"publication.name=mirror\ndatabase.hostname=127.0.0.1\ndatabase.port={database.server.port}\ndatabase.user=livemirror\n"
         f"database.dbname={database.name}\nprovide.transaction.metadata=true\nskipped.operations=none\n"
-        f"column.propagate.source.type=.*\nheartbeat.interval.ms=50\npoll.interval.ms=10\n{heartbeat}")
+        f"decimal.handling.mode=string\ninterval.handling.mode=string\nproducer.override.linger.ms=0\n"
+        f"column.propagate.source.type=.*\nheartbeat.interval.ms=100\npoll.interval.ms=10\n{heartbeat}")
     worker = start_class(cleanup, directory, "org.apache.kafka.connect.cli.ConnectStandalone", "worker.properties", "shop.properties")
     threading.Thread(target=worker.stdout.read, daemon=True).start()
 

@@ -187,7 +187,8 @@ class KafkaSourceTest extends KafkaTestBase {
             waitUntil(() -> assertRefused("later_parent", "inheritance children"));
             assertEqualAfterLoad(shard, "TABLE labeled");
             cluster.getProcesses().stop();
-            shard.execute("ALTER TYPE state RENAME VALUE 'paid' TO 'settled'; ALTER TYPE state RENAME VALUE 'settled' TO 'paid'");
+            shard.execute(
+                    "ALTER TYPE state RENAME VALUE 'paid' TO 'settled'; ALTER TYPE state RENAME VALUE 'settled' TO 'paid'");
             cluster.startStoppedNodes();
             waitUntil(() -> assertRefused("labeled", "label was renamed"));
 
