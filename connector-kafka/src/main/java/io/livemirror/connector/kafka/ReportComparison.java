@@ -98,7 +98,7 @@ final class ReportComparison {
 
     /** A table can have left the publication and returned between the reports, or have had rows before it joined. */
     private void checkPublication(String name, String rootName, @Nullable Table old, Table table) {
-        boolean hasGap = old == null || old.oid() != table.oid()
+        boolean hasGap = (old == null || old.oid() != table.oid())
                 ? table.isListed() && table.rootOid() == table.oid()
                 : old.rootOid() == table.rootOid()
                         && !Objects.equals(old.publicationVersion(), table.publicationVersion());
