@@ -78,3 +78,14 @@ for up to 23 s. It now waits until it has the entries that were committed at the
 No message or format lacked its gate. Reports have two new flags below feature level 3, which 0.4.0 ignores.
 With one new node and two of 0.4.0, TPC-H and the three analytic suites equal DuckDB through a gateway of each release, and `DifferentialTest` and
 `QueryStructureTest` pass. `OptimizerTest` fails there only where it expects a swap of join inputs, which needs level 3.
+
+These ran at small rates, on a machine with a load average near 200:
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `rolling_upgrade_history.py`, with a rollback and five restores | 80c4e892 | Passed: every row, and 2,526 answers |
+| `StoredFormatTest`, for four releases | 80c4e892 | Passed |
+| The promise check with `--node-by-node` and a PostgreSQL source, and the restore of 0.4.0's backup | 80c4e892 | None of 28,787 answers was wrong, and nothing was lost. It failed on the lag before the upgrade, 343 ms. |
+| The same, then kills of a leader and of all nodes | 41726067 | None of 39,700 was wrong. It failed on that lag too, and on one `55000` for a gateway that had not loaded new DDL within 0.4 s. |
+
+Three earlier attempts gave no result: the recorder twice timed out in 0.4.0's initial load, and the script reached its time limit in the restores. A fourth ended on a bug of the recorder.
