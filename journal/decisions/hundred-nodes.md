@@ -54,7 +54,7 @@ had less steal than in the old run, so the gain cannot be divided between these 
 - A member received 1,400 to 2,900 packets a second and an aggregator 3,200 to 4,500. Nodes used 0.8 to 1.7 of 4 cores with the tunnels, and a log thread at most 0.25.
 - **Not built:** reports as differences, and a tree for a query's fragments. Whole reports cost an aggregator about 11 MB/s, and a probe of 48 sources took 9 ms at the median, so neither limits the lag with 48 sources.
 - The faults were five kills and five pauses of 10 s, of aggregators, gateways and both replicas of the busiest source. One gap of 126 ms came 10 to 20 s after a node had resumed, for an unknown reason.
-- The store's machine filled its 50 GB around the end of both 10-minute runs. Early in one, 43% of its bytes were deleted objects. Its end state was not examined. A run uploads about 44 GB besides its preload, so a store that does not compact fills that disk. In a `soak` of 5 minutes on three local nodes, the objects stayed at 93 to 104 MiB while about 600 MB were uploaded.
+- The store's machine filled its 50 GB around the end of both 10-minute runs. Early in one, 43% of its bytes were deleted objects. Its end state was not examined. A run uploads about 44 GB besides its preload, so a store that does not compact fills that disk. In a `soak` of 5 minutes on three local nodes, the objects stayed between 81 and 105 MiB while about 600 MB were uploaded.
 
 One run with 200 sources, of b800148e on other machines, is void: the generators had 8 to 42% steal, and the first started late, because creating the sources and preloading took over 90 s.
 It kept up with 3.5 million changes a second, at a median lag of 43 to 45 ms in its last 30 s. The mean report stage was 34 ms and a probe's median 25 to 32 ms, so repeat it on quiet machines before
