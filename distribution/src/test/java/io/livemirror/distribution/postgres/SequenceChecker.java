@@ -26,7 +26,8 @@ final class SequenceChecker {
     private static final Set<String> TEMPORARY_NAMES = Set.of("backfill_0", "copy_0");
     /** The remedies that are a later step of the migration which a shard has begun, or which it has yet to run. */
     private static final Pattern MIGRATION_REMEDY = Pattern.compile(
-            "run the same migration on the other sources|run that migration on this source too|SET LOGGED|set it to DEFAULT|publish it again");
+            "run the same migration on the other sources|run that migration on this source too|SET LOGGED|set it to DEFAULT|publish it again"
+                    + "|give all sources the same columns|because the sources' columns differ");
 
     private static final Pattern MISSING_COLUMN = Pattern.compile("has added column \"(\\w+)\" with a default");
     private static final Pattern RELOAD_REMEDY =
