@@ -111,6 +111,7 @@ public final class TableFileWriter implements AutoCloseable {
             return writeFile(
                     columns,
                     batches.stream().mapToInt(Batch::rowCount).sum(),
+                    false,
                     index -> batches.stream()
                             .map(batch -> BatchColumn.createSlice(
                                     columns.get(index).type(), batch.columns()[index], batch.rowCount()))
@@ -251,6 +252,7 @@ public final class TableFileWriter implements AutoCloseable {
             return writeFile(
                     table.columns(),
                     keptRows.stream().mapToInt(rows -> rows.length).sum(),
+                    !deletedRows.isEmpty(),
                     columnIndex -> {
                         ColumnSchema column = table.columns().get(columnIndex);
                         return IntStream.range(0, inputs.size())
@@ -268,15 +270,17 @@ public final class TableFileWriter implements AutoCloseable {
         }
     }
 
-    private TableFile writeFile(List<ColumnSchema> columns, int rowCount, IntFunction<List<ColumnSlice>> slices) {
+    private TableFile writeFile(
+            List<ColumnSchema> columns, int rowCount, boolean omitsRows, IntFunction<List<ColumnSlice>> slices) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
-            // Training a compressor would cost far more than encoding a few rows. An input's symbols have fragments of
-            // its deleted rows.
+            // Training a compressor would cost far more than encoding a few rows. Without one, the file keeps an
+            // input's
+            // symbols, which have fragments of the omitted rows.
             DataFileWriter writer = new DataFileWriter(
                     output,
                     rowCount,
-                    rowCount < EncodedColumn.BLOCK_ROW_COUNT ? null : DataFileWriter.NEW_SYMBOLS,
+                    rowCount < EncodedColumn.BLOCK_ROW_COUNT && !omitsRows ? null : DataFileWriter.NEW_SYMBOLS,
                     true);
             for (int index = 0; index < columns.size(); index++) {
                 checkOpen();
