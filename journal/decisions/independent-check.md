@@ -322,7 +322,7 @@ A fifth model, which wrote none of the product, added MySQL and Kafka sources, s
 
 ### Runs
 
-Commits are those of the product. All runs from 37 on had TLS and S3. *Slowed* runs had a temporary copy of the tool with heartbeats every 40 to 50 ms and 2 s instead of 200 ms as its test of
+Commits are those of the product. Runs 43 and 44 had neither TLS nor S3, and runs 37 to 42 and 45 had both. *Slowed* runs had a temporary copy of the tool with heartbeats every 40 to 50 ms and 2 s instead of 200 ms as its test of
 recovery, because their cores were shared at a load average of 100 to 400. They say nothing about lag.
 
 | Run | Commit | Cores | Changes/s applied | Faults | Answers compared | Healthy p99 lag | Result |
@@ -333,3 +333,54 @@ recovery, because their cores were shared at a load average of 100 to 400. They 
 | 39 | 4fcf5666 | 32 | 3,390,000 | 2 of 16 | 38,837 | 1,268 ms | **Stopped** at 42 GB of disk, 160 s after a kill, with one source 35 s behind. No final state. Findings 27 to 29. |
 | 40 | 4fcf5666 | 32 | 3,290,000 | 3 of 11 | 12,867 | 3,780 ms | **Aborted**: not fresh 60 s after a pause of 4 s. It had one worker and 40% of the queries. Finding 27. |
 | 41 | 2239bcc4 | 15 machines | 3,509,540 | 19 | 183,418 | 93 ms | **Completed.** It failed the lag limit, and six writes got `58030` when the S3 server's disk filled. Finding 30. |
+| 42 | 41726067 | 8, slowed | 790 | 9 of 15 | 13,869 | 267 ms | Aborted: finding 31. It had a corrupt log, corrupt files, failed transactions, a staged source and no Kafka. |
+| 43 | 80c4e892 | 8, slowed | 850 | 9 | 8,580 | 330 ms | Two scans timed out while others took up to 9 s. The checker lacked a rule for a write that reads a corrupt table. It had a drain, an added node and a restart of all nodes with one old disk. |
+| 44 | afae698a | 4, slowed | 600 | 4 | 5,122 | 53 ms | Three backups beside dropped snapshots were restored and compared. The tables were too small for an index run. |
+| 45 | afae698a | 16 machines | 3,509,661 | 19 | 182,673 | 230 ms | **Completed** on the release's code. It failed only the lag limit. 37 of 38 mutations were detected. |
+
+No run had a wrong, lost or repeated row, a stale answer or a decreasing snapshot. Every run that measured lag failed its limit.
+
+### The runs on several machines
+
+Runs 41 and 45 had six nodes of 8 cores and `24g`, two scan workers of 4 cores, four generator machines and SeaweedFS. The recorder shared a machine with four databases, Kafka and
+Debezium. In run 45 its query clients had their own, whose clock stayed within 0.2 ms. Only the logs were on the file system that a power loss affects. Together they took 76 core-hours.
+
+Seven faults were the recorder's: DDL, a reload, new indexes, and crashes of PostgreSQL, MySQL, Debezium and the broker. Neither restart of Debezium needed a new snapshot. The others were:
+
+| Fault | Its own seconds | Seconds until every node was ready and fresh: run 41; run 45 |
+| --- | --- | --- |
+| A node is paused while its disk is copied | 3 to 6 | 20; 8 |
+| A node is killed | 5 | 36; 36 |
+| A node reaches only clients, modelled senders and databases | 15 | 30; 30 |
+| A node is paused | 8 | 14; 13 |
+| A worker returns with an empty disk; the other is cut off | 5; 8 | No query failed |
+| A node returns with a 3-minute-old disk | 5 | 68; 63 |
+| A node returns with an empty disk | 5 | 47; 52 |
+| A node loses power | 4 | 36; 40 |
+| The object store is paused | 8 | 10; 10 |
+| The nodes are split three against three | 10 | 17; 17 |
+| All nodes lose power | 6 | 171; 118. This includes about 25 s in which the recorder exports the saved rows. |
+
+**The lag limit is unanswered, not excused.** In run 41 the median was 33 ms, and the p99 76 ms without Kafka sources. The database sources had the highest samples, and their machine was
+80% busy, so run 45 moved the clients. There one generator had 61% CPU steal, and its sources had 132 of the 150 samples above 50 ms. The run was not repeated.
+
+Left out at this rate: corruption, a slow disk, two paused or killed nodes, graceful restarts, failed and large transactions, staged sources, and all procedures. The slow disk and the
+three recovery procedures were not run at any rate.
+
+### Findings
+
+| | Finding | Resolution |
+| --- | --- | --- |
+| 27 | With all nodes up and one source 11 to 34 s behind, eight plain queries failed with `55000` or `40001`, because their snapshot was no longer available. | Its author traced it to a gateway's stale view, and fixed it in 44d71147. Run 45 had none, but neither had run 41, without the fix. |
+| 28 | A restarted node reported a replaced checkpoint as missing, and retried it for up to 23 s. | The report is fixed in 85e1a7ab. |
+| 29 | A loading Kafka source showed a `lag_ms` of 57 years. | Reported; no fix is known. It is also in run 41. |
+| 30 | After all nodes lost power, every source ran again within 39 s, but one node was not ready for 125 s. Two senders were down meanwhile. | Unexplained. In run 45 it was 87 s. |
+| 31 | A backup failed when a named snapshot was dropped meanwhile. | Fixed in fc388387. Run 44 did not have it. |
+| 32 | The manual said that Debezium's topics and MySQL's log cannot show changes that a mirror can detect. | ec4022d4 and later commits detect most. The known issues list the wrong answers that remain, except MySQL's DDL through Kafka, which stays an assumption. |
+
+### The checker's own mistakes
+
+- The undetected mutation of run 45 was a timeout on node 5, where no probe ran. The run's six real timeouts were on nodes with probes, which confirmed their cause.
+- SeaweedFS created the volumes of a second server on the first while both had the same ports, so run 41 filled one disk. Other ports solved it.
+- Copying old disks, five caches and the store's garbage took run 39 past its disk limit within one fault, and the limit is checked only between faults.
+- It called the documented `55000` of a query with `max_staleness` during a catalog change a violation. That is now allowed after 250 ms, and a mutation keeps it narrow.
