@@ -33,7 +33,7 @@ The goal was ten for each history checker. There was time for one, 5001, on afae
 
 ## A fresh clone
 
-On c427ab1b, `bin/livemirror demo` and `bin/build-archive` succeeded. `ReadmeTest` passed with `-Dlivemirror.home` set to the unpacked archive, which runs the README's
+On c67862a0, `bin/livemirror demo` and `bin/build-archive` succeeded. `ReadmeTest` passed with `-Dlivemirror.home` set to the unpacked archive, which runs the README's
 walkthroughs and the whole tutorial outside the checkout. The archive has no dead link.
 
 ## The manual
