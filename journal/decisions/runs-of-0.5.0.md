@@ -155,3 +155,19 @@ The preparation improves with each node, which suggests that its code is not yet
 On a8b630bf, for one minute each, four PostgreSQL shards at 73,000 changes a second each passed, with a p99 lag of 40 ms and 8.8 CPU seconds per million. Four MySQL
 servers on 22 cores committed only 129,588 changes a second in all; p99 lag was 16 ms, at 19.0 CPU seconds per million. `\copy` loaded 1.4 GB in 3.4 to 4.2 s, against
 PostgreSQL's 24 to 26 s, and 144 KB in 26 to 49 ms, against 16 to 18. `CREATE TABLE AS` wrote 100 million rows in 11.4 s, or 60.7 s from a join, before rows were fingerprinted by column.
+
+## The release's comparison
+
+`bench --rate 3500000 --duration 2m --memory 16g`, in this order. No answer was wrong. The host was overloaded during the first five runs. The diverse workload was not compared.
+
+| Commit | Wait (s) | Passed | Changes/s | Lag p50, p99 (ms) | Refusals | CPU s per million | Disk bytes per change |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 80c4e892 | 2707 | No | 2.97 M | 32000, infinite | 4800 | 5.92 | 89.4 |
+| 137332f8 | 2156 | No | 1.50 M | 68800, infinite | 4800 | 10.5 | 324 |
+| b9bbbb9e | 1498 | No | 2.01 M | 73500, infinite | 4800 | 7.45 | 255 |
+| 80c4e892 | 1332 | No | 3.50 M | 78.1, 252 | 4405 | 5.14 | 71.6 |
+| 137332f8 | 1035 | No | 1.59 M | 69200, infinite | 4800 | 9.39 | 317 |
+| b9bbbb9e | 3.2 | No | 3.49 M | 22.8, 1810 | 1419 | 4.95 | 127 |
+| 80c4e892 | 1.9 | Yes | 3.50 M | 20.8, 39.0 | 12 | 4.08 | 71.3 |
+| 137332f8 | 2.9 | No | 2.22 M | 41800, 92700 | 4800 | 5.83 | 277 |
+| b9bbbb9e | 17.6 | No | 3.49 M | 34.1, 1320 | 2021 | 4.94 | 127 |
