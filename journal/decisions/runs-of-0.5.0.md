@@ -171,3 +171,11 @@ PostgreSQL's 24 to 26 s, and 144 KB in 26 to 49 ms, against 16 to 18. `CREATE TA
 | 80c4e892 | 1.9 | Yes | 3.50 M | 20.8, 39.0 | 12 | 4.08 | 71.3 |
 | 137332f8 | 2.9 | No | 2.22 M | 41800, 92700 | 4800 | 5.83 | 277 |
 | b9bbbb9e | 17.6 | No | 3.49 M | 34.1, 1320 | 2021 | 4.94 | 127 |
+
+These scenarios ran once each on the release's code, for 2 minutes. No answer was wrong.
+
+| Scenario | Changes/s | Wait (s) | Passed | Lag p99 by minute (ms) | Note |
+| --- | --- | --- | --- | --- | --- |
+| `hot-rows` | 3.5 M | 81 | No | 60, 37 | 80 refusals |
+| `long-scan` | 3 M | 1 | Yes | 30, 31 | The scan retained 2.6 GiB. |
+| `rewrite-race`, 20 M rows | 3.5 M | 2 | Yes | 33, 25 | 4,730 rewrites a minute |
