@@ -9,3 +9,6 @@ Found by an independent test of the console, in Chromium. Two nodes were paused 
 **Cost.** A field in the status report, which 0.5.0 ignores.
 
 **Test.** `ConsoleFaultTest.bannerNamesPausedNodes`.
+
+**Other causes.** `operator/console_names_lag_cause.py` delays a sender's network, and fills the write buffer and the log behind a stalled store. The page named the
+right stage in each. Until the first delayed batch arrives, a node cannot tell a slow network from a silent sender, and the banner says the latter.

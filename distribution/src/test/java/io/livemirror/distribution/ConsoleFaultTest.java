@@ -12,12 +12,19 @@ import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestBrowser;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.distribution.fixture.TestRelay;
+import io.livemirror.server.local.FreePorts;
+import io.livemirror.server.local.LocalCluster;
+import io.livemirror.server.local.LocalClusterOptions;
+import io.livemirror.server.local.NodeStatus;
+import io.livemirror.server.security.SecurityDirectory;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.Base64;
@@ -33,6 +40,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -180,6 +188,48 @@ class ConsoleFaultTest {
         browser.findElement("#cancel").click();
         assertThat(browser.findElement("#run").isEnabled()).isTrue();
         assertThat(browser.getText("#result-status")).doesNotContain("Live");
+    }
+
+    @Test
+    void writeAppliesOnceAndLiveResumesWithTls(@TempDir Path directory) throws Exception {
+        LocalCluster secure = new LocalCluster(directory);
+        int basePort = FreePorts.findBasePort();
+        secure.start(new LocalClusterOptions(1, basePort, "1g").withTls(true).withStopsWithCaller());
+        try {
+            NodeStatus node = secure.getStatus().getFirst();
+            String password = new SecurityDirectory(directory.resolve("security")).readAdministratorPassword();
+            relay.setTargetPorts(node.httpPort());
+            browser.openPage("https://livemirror:%s@127.0.0.1:%d/#sql"
+                    .formatted(URLEncoder.encode(password, StandardCharsets.UTF_8), relay.getPort()));
+            try (Connection connection =
+                    DriverManager.getConnection(node.formatJdbcUrl() + "&sslmode=require", "livemirror", password)) {
+                Sql.execute(
+                        connection, "CREATE SCHEMA work AUTHORIZATION livemirror; CREATE TABLE work.event (id int)");
+                // The relay cannot read the request, so the script's last statement keeps it open after the commit.
+                browser.runInEditor("BEGIN; " + INSERT + "; COMMIT; SELECT pg_sleep(3600)");
+                String sleepQuery = "FROM system.queries WHERE query LIKE '%pg_sleep(' || '3600)%'";
+                waitUntil(() -> assertThat(Sql.queryRows(connection, COUNT)).containsExactly("1"));
+                relay.setTargetPorts(node.httpPort());
+                waitUntil(() -> {
+                    Sql.execute(connection, "SELECT pg_cancel_backend(process_id) " + sleepQuery);
+                    assertThat(browser.getText("#results")).contains("INSERT 0 1", "57014");
+                });
+                assertThat(Sql.queryRows(connection, COUNT)).containsExactly("1");
+
+                browser.runInEditor(COUNT);
+                waitForValues("1");
+                browser.findElement("#live").click();
+                waitUntil(() -> assertThat(browser.getText("#result-status")).contains("Live"));
+                relay.setDiscarding(true);
+                Sql.execute(connection, INSERT);
+                waitUntil(() -> assertThat(browser.getText("#result-status")).contains("does not answer", " old"));
+                relay.setDiscarding(false);
+                waitForValues("2");
+            }
+        } finally {
+            secure.kill();
+            FreePorts.releaseRange(basePort);
+        }
     }
 
     @Test
