@@ -1,0 +1,67 @@
+#!/usr/bin/env python3
+"""After the clocks step back, nodes that crash take their own intact disks for other disks, and wait for an operator. Needs root and libfaketime.
+
+P70: after all nodes stop, each source resumes by itself. docs/guarantees.md: only freshness depends on clocks.
+The nodes start with clocks that are an hour ahead of the source's, and are then corrected. A log file that was created before the step and written
+after it has a modification time before its creation time, which DataDirectory.hasRestoredFile takes for a restore. The nodes are then
+killed, and start in new PID namespaces, as after a reboot or in new containers.
+
+libfaketime does not change the kernel's file times, so the script subtracts the step from the modification times that were set after it.
+--control leaves out the step.
+"""
+
+import argparse
+import os
+import time
+from pathlib import Path
+
+from network_cluster import create_network_cluster, enter_network_namespace
+from cluster import run_main
+from fault_cluster import log_event, poll_until
+
+STEP_SECONDS = 3600
+
+
+def shift_modification_times(paths: list[Path], step_time_nanos: int) -> None:
+    for path in paths:
+        status = path.stat()
+        if status.st_mtime_ns >= step_time_nanos:
+            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns - STEP_SECONDS * 10**9))
+
+
+def main() -> tuple[bool, str]:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--control", action="store_true")
+    options = parser.parse_args()
+    node_ids = range(1, options.nodes + 1)
+    with create_network_cluster() as cluster:
+        for node_id in node_ids:
+            cluster.set_clock_offset(node_id, 0)
+        source, = cluster.start_cluster(options.nodes)
+        source.clock_offset = -STEP_SECONDS * 10**6
+        source.insert_rows(1000, 1000)
+        log_paths, step_time_nanos = list(cluster.directory.glob("node-*/log/*")), time.time_ns()
+        for node_id in node_ids:
+            cluster.set_clock_offset(node_id, 0 if options.control else -STEP_SECONDS)
+        time.sleep(2)
+        source.insert_rows(1000, 1000)
+        cluster.require_exact_result(*node_ids)
+        cluster.kill_nodes(*node_ids)
+        shift_modification_times([] if options.control else log_paths, step_time_nanos)
+        wrapper = cluster.directory / "start-in-pid-namespace"
+        wrapper.write_text(f'#!/bin/sh\nexec unshare --pid --mount-proc --kill-child "{cluster.launcher}" "$@"\n')
+        wrapper.chmod(0o755)
+        cluster.launcher = str(wrapper)
+        cluster.start_nodes(*node_ids)
+        source.ingest.send(source.generate_transaction([0]))
+        if not poll_until(lambda: source.ingest.saved_sequence == len(source.log), 45):
+            for node_id in node_ids:
+                log_event((cluster.directory / f"node-{node_id}.log").read_text().splitlines()[-1])
+            return False, "the source has not resumed 45 s after a restart on intact disks"
+        cluster.require_exact_result(*node_ids)
+        return True, "the source resumed after the restart"
+
+
+enter_network_namespace()
+run_main("clock_step_makes_disks_look_restored", main)
