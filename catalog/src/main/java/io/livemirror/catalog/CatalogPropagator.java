@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,13 +51,18 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
     /** The last version that is {@link Visibility#CONFIRMED}. */
     private volatile long confirmableVersion;
 
-    private volatile UnaryOperator<Set<Integer>> storeReaderProbe = _ -> Set.of();
+    private volatile StoreReaderProbe storeReaderProbe = (_, _) -> Set.of();
     private volatile long listenedVersion;
     /** No table was changed and no source created between this version and {@code listenedVersion}. */
     private volatile long tablesVersion;
 
     private Catalog previousCatalog;
     private boolean isReadRequested;
+
+    public interface StoreReaderProbe {
+        /** Returns those of {@code nodeIds} that report through the object store that they have loaded {@code version}. */
+        Set<Integer> listReaderIds(Set<Integer> nodeIds, long version);
+    }
 
     private CatalogPropagator(CatalogService catalogs, Transport transport) {
         this.catalogs = catalogs;
@@ -136,8 +141,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         return false;
     }
 
-    /** Sets a function that returns those of some nodes which have read the object store during its call. */
-    public void setStoreReaderProbe(UnaryOperator<Set<Integer>> probe) {
+    public void setStoreReaderProbe(StoreReaderProbe probe) {
         storeReaderProbe = probe;
     }
 
@@ -153,8 +157,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         requireRevocations(baseVersion, timeout);
         long requiredVersion = Math.min(version, confirmableVersion);
         if (requiredVersion > baseVersion) {
-            requireCurrentMajorities(
-                    currentIds -> voters.listOutdatedMajorityIds(requiredVersion, currentIds), timeout);
+            requireCurrentMajorities(requiredVersion, voters::listOutdatedMajorityIds, timeout);
         }
     }
 
@@ -168,8 +171,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         if (version <= Math.max(baseVersion, enforcedVersion.get())) {
             return;
         }
-        Set<Integer> readerIds =
-                requireCurrentMajorities(currentIds -> voters.listUnrevokedNodeIds(version, currentIds), timeout);
+        Set<Integer> readerIds = requireCurrentMajorities(version, voters::listUnrevokedNodeIds, timeout);
         if (!readerIds.containsAll(
                 exchange.listOutdatedNodeIds(getCatalog().nodes().keySet(), version))) {
             // Until now, the others could renew these nodes' leases.
@@ -183,25 +185,26 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
      * Nodes without the object store confirm each other's catalog, so those that lack a version must be no majority. {@code majorityFinder}
      * lists the members of such majorities, apart from the given nodes. Returns the silent nodes that have read the version from the store.
      */
-    private Set<Integer> requireCurrentMajorities(UnaryOperator<Set<Integer>> majorityFinder, Duration timeout) {
+    private Set<Integer> requireCurrentMajorities(
+            long version, BiFunction<Long, Set<Integer>, Set<Integer>> majorityFinder, Duration timeout) {
         long deadlineNanos = environment.getMonotonicNanos() + timeout.toNanos();
         Set<Integer> readerIds = new HashSet<>();
-        Set<Integer> nodeIds = majorityFinder.apply(readerIds);
+        Set<Integer> nodeIds = majorityFinder.apply(version, readerIds);
         while (!nodeIds.isEmpty()) {
             if (environment.getMonotonicNanos() - deadlineNanos > 0) {
                 throw new LivemirrorException(
                         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
                         ("the change is stored, but it is unknown whether it applies on nodes %s. If they are running, they keep"
-                                        + " the old rows, definitions and rights until they reach this node or the object store. A stopped node applies it when it starts."
+                                        + " the old rows, definitions and rights until they reach this node or the object store, and can write to their disks. A stopped node applies it when it starts."
                                         + " For one that is gone for good, run `livemirror admin replace-node`")
                                 .formatted(nodeIds));
             }
             exchange.requestVersions();
             environment.parkNanos(MAX_CHECK_INTERVAL_NANOS);
-            nodeIds = majorityFinder.apply(readerIds);
+            nodeIds = majorityFinder.apply(version, readerIds);
             if (!nodeIds.isEmpty()) {
-                readerIds.addAll(storeReaderProbe.apply(nodeIds));
-                nodeIds = majorityFinder.apply(readerIds);
+                readerIds.addAll(storeReaderProbe.listReaderIds(nodeIds, version));
+                nodeIds = majorityFinder.apply(version, readerIds);
             }
         }
         return readerIds;

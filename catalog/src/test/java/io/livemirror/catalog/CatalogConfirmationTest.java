@@ -90,7 +90,7 @@ class CatalogConfirmationTest {
         switch (peerState) {
             case "connected" -> isThirdConnected = true;
             case "lost" -> declareNodeLost(2);
-            default -> third.setStoreReaderProbe(Set::copyOf);
+            default -> third.setStoreReaderProbe((nodeIds, _) -> nodeIds);
         }
         third.requireRevocations(baseVersion);
     }

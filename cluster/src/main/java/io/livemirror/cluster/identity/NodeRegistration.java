@@ -149,11 +149,11 @@ public final class NodeRegistration implements AutoCloseable {
         watcher.shutdown();
     }
 
-    /** Returns those of {@code nodeIds} that answer two probes, and so have read the stored catalog between them. */
-    public Set<Integer> listStoreReaders(Set<Integer> nodeIds) {
+    /** Returns those of {@code nodeIds} that have loaded {@code version}. The first probe makes each check its history. */
+    public Set<Integer> listStoreReaders(Set<Integer> nodeIds, long version) {
         try {
-            return probe.listRunningNodeIds(
-                    probe.listRunningNodeIds(nodeIds, READER_PROBE_TIMEOUT), READER_PROBE_TIMEOUT);
+            return probe.listCurrentNodeIds(
+                    probe.listRunningNodeIds(nodeIds, READER_PROBE_TIMEOUT), version, READER_PROBE_TIMEOUT);
         } catch (IOException _) {
             return Set.of();
         }
@@ -532,7 +532,7 @@ public final class NodeRegistration implements AutoCloseable {
             String request = probe.readRequest();
             boolean isNewRequest = !request.equals(answeredRequest);
             if (isNewRequest) {
-                probe.writeResponse(nodeId, hasCompleteLogs);
+                probe.writeResponse(nodeId, catalogs.getCatalog().version(), hasCompleteLogs);
                 answeredRequest = request;
             }
             recordProcessStart();

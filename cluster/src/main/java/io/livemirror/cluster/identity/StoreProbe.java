@@ -18,12 +18,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds running nodes through the object store, which is all that two clusters on one store are sure to share. A starting
- * node writes a random value to {@code probes/request}. Each running node polls that, and answers a change by writing a
- * random value to {@code probes/NODE_ID}.
+ * node writes a random value to {@code probes/request}. Each running node polls that, and answers a change by writing its
+ * catalog version and a random value to {@code probes/NODE_ID}.
  */
 record StoreProbe(ObjectStore objectStore, CatalogEnvironment environment) {
     static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -35,6 +37,7 @@ record StoreProbe(ObjectStore objectStore, CatalogEnvironment environment) {
     private static final String INCOMPLETE_SUFFIX = " incomplete";
     private static final String VERSION_PREFIX = "format_version=";
     private static final String HEADER = VERSION_PREFIX + "2\n";
+    private static final Pattern RESPONSE_PATTERN = Pattern.compile(HEADER + "(\\d{1,18})\n.+");
 
     /**
      * A node's start on a copy of the store.
@@ -52,15 +55,20 @@ record StoreProbe(ObjectStore objectStore, CatalogEnvironment environment) {
     }
 
     void writeRequest() throws IOException {
-        writeRandomValue(REQUEST_KEY, "");
+        objectStore.put(
+                REQUEST_KEY, MemorySegment.ofArray(UUID.randomUUID().toString().getBytes(UTF_8)));
     }
 
     String readRequest() throws IOException {
         return readValue(REQUEST_KEY);
     }
 
-    void writeResponse(int nodeId, boolean hasCompleteLogs) throws IOException {
-        writeRandomValue(KEY_PREFIX + nodeId, hasCompleteLogs ? "" : INCOMPLETE_SUFFIX);
+    void writeResponse(int nodeId, long catalogVersion, boolean hasCompleteLogs) throws IOException {
+        objectStore.put(
+                KEY_PREFIX + nodeId,
+                encodeFields(
+                        String.valueOf(catalogVersion),
+                        UUID.randomUUID() + (hasCompleteLogs ? "" : INCOMPLETE_SUFFIX)));
     }
 
     String readResponse(int nodeId) throws IOException {
@@ -83,6 +91,18 @@ record StoreProbe(ObjectStore objectStore, CatalogEnvironment environment) {
     /** Returns those of {@code nodeIds} that answer a new request within {@code timeout}. */
     Set<Integer> listRunningNodeIds(Set<Integer> nodeIds, Duration timeout) throws IOException {
         return collectResponderIds(nodeIds, timeout, _ -> true, nodeIds::equals);
+    }
+
+    /** Like {@link #listRunningNodeIds}, for the nodes that have loaded {@code catalogVersion}. Release 0.5.0 does not report that. */
+    Set<Integer> listCurrentNodeIds(Set<Integer> nodeIds, long catalogVersion, Duration timeout) throws IOException {
+        return collectResponderIds(
+                nodeIds,
+                timeout,
+                response -> {
+                    Matcher matcher = RESPONSE_PATTERN.matcher(response);
+                    return matcher.matches() && Long.parseLong(matcher.group(1)) >= catalogVersion;
+                },
+                nodeIds::equals);
     }
 
     /** Returns whether those of {@code nodeIds} that answer with complete logs satisfy {@code isSufficient} within {@code timeout}. */
@@ -240,9 +260,5 @@ record StoreProbe(ObjectStore objectStore, CatalogEnvironment environment) {
         } catch (NoSuchFileException e) {
             return "";
         }
-    }
-
-    private void writeRandomValue(String key, String suffix) throws IOException {
-        objectStore.put(key, MemorySegment.ofArray((UUID.randomUUID() + suffix).getBytes(UTF_8)));
     }
 }

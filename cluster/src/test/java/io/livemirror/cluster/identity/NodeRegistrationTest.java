@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.objectstore.InterceptedObjectStore;
 import io.livemirror.objectstore.MemoryObjectStore;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +66,35 @@ class NodeRegistrationTest {
     }
 
     @Test
+    void nodeThatAnswersProbesIsAStoreReaderOnlyOfTheVersionsThatItHasLoaded() throws IOException {
+        InterceptedObjectStore nodeStore = new InterceptedObjectStore(store, "");
+        CatalogService catalogs = startNode(nodeStore, ORIGINAL, createNode(1), "disk");
+        try (NodeRegistration registration =
+                new NodeRegistration(catalogs, store, new NodeIdentity(createNode(1), "disk", true, ORIGINAL))) {
+            registration.registerNode(_ -> {});
+            nodeStore.isAvailable = false;
+            long version = new CatalogService(store)
+                    .update(editor -> editor.addSchema("later"))
+                    .version();
+            waitForStoreReader(registration, version - 1);
+
+            assertThat(registration.listStoreReaders(Set.of(1), version)).isEmpty();
+
+            nodeStore.isAvailable = true;
+            catalogs.refresh();
+            waitForStoreReader(registration, version);
+        }
+    }
+
+    private static void waitForStoreReader(NodeRegistration registration, long version) {
+        assertThat(IntStream.range(0, 30)
+                        .anyMatch(_ -> registration
+                                .listStoreReaders(Set.of(1), version)
+                                .contains(1)))
+                .isTrue();
+    }
+
+    @Test
     void drainedNodeStaysDrainedOnACopyOfTheStore() throws IOException {
         startNode(store, ORIGINAL, createNode(1), "disk");
         startNode(store, ORIGINAL, createNode(2), "disk")
@@ -94,7 +125,7 @@ class NodeRegistrationTest {
                 requests.remove("");
                 // The outage ends after the first probe has timed out.
                 if (requests.size() >= 2) {
-                    probe.writeResponse(1, true);
+                    probe.writeResponse(1, 1, true);
                 }
                 Thread.sleep(10);
             }
@@ -128,7 +159,7 @@ class NodeRegistrationTest {
             if (requests.size() >= 2 && confirmsCopy) {
                 new StoreSetup(store).confirmCopy(newEndpoint, Duration.ZERO);
             } else if (requests.size() >= 2) {
-                probe.writeResponse(1, true);
+                probe.writeResponse(1, 1, true);
             }
             Thread.sleep(10);
         }

@@ -317,7 +317,7 @@ class PutBackStoreTest {
         FutureTask<String> selection = new FutureTask<>(() -> adoption.selectHistory("store"));
         Thread.ofPlatform().daemon().start(selection);
         while (!selection.isDone()) {
-            new StoreProbe(store).writeResponse(1, true);
+            new StoreProbe(store).writeResponse(1, 1, true);
             Thread.sleep(10);
         }
         assertThat(selection.get()).contains("has deleted its catalog and logs");
