@@ -3,30 +3,35 @@
 
 P70: after all nodes stop, each source resumes by itself. docs/guarantees.md: only freshness depends on clocks.
 The nodes start with clocks that are an hour ahead of the source's, and are then corrected. A log file that was created before the step and written
-after it has a modification time before its creation time, which DataDirectory.hasRestoredFile takes for a restore. The nodes are then
+after it has a modification time before its creation time, like a restored file. The nodes are then
 killed, and start in new PID namespaces, as after a reboot or in new containers.
 
-libfaketime does not change the kernel's file times, so the script subtracts the step from the modification times that were set after it.
+libfaketime does not change the kernel's file times, so the script subtracts the step from each mtime and ctime that was set after it, with debugfs.
 --control leaves out the step.
 """
 
 import argparse
-import os
+import subprocess
 import time
 from pathlib import Path
 
 from network_cluster import create_network_cluster, enter_network_namespace
-from cluster import run_main
+from cluster import require, run_main
+from disk_fault_history import DiskImage, enter_mount_namespace
 from fault_cluster import log_event, poll_until
 
 STEP_SECONDS = 3600
 
 
-def shift_modification_times(paths: list[Path], step_time_nanos: int) -> None:
-    for path in paths:
-        status = path.stat()
-        if status.st_mtime_ns >= step_time_nanos:
-            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns - STEP_SECONDS * 10**9))
+def shift_write_times(disk: DiskImage, paths: list[Path], step_time_nanos: int) -> None:
+    statuses = [path.stat() for path in paths if path.is_relative_to(disk.path)]
+    commands = [f"set_inode_field <{status.st_ino}> {field} @{int(status.st_mtime) - STEP_SECONDS}"
+                for status in statuses if status.st_mtime_ns >= step_time_nanos for field in ("mtime", "ctime")]
+    subprocess.run(["umount", disk.path], check=True)
+    subprocess.run(["debugfs", "-w", "-f", "-", disk.image_path], input="\n".join(commands), text=True, capture_output=True, check=True)
+    disk.mount_image()
+    require(any(path.stat().st_ctime_ns < step_time_nanos - 60 * 10**9 for path in paths if path.is_relative_to(disk.path)),
+            f"set-up failed: no ctime has changed in {disk.path}")
 
 
 def main() -> tuple[bool, str]:
@@ -36,7 +41,9 @@ def main() -> tuple[bool, str]:
     options = parser.parse_args()
     node_ids = range(1, options.nodes + 1)
     with create_network_cluster() as cluster:
-        for node_id in node_ids:
+        disks = [DiskImage(cluster.directory / f"node-{node_id}") for node_id in node_ids]
+        for node_id, disk in zip(node_ids, disks):
+            cluster.exit_stack.callback(disk.unmount_image)
             cluster.set_clock_offset(node_id, 0)
         source, = cluster.start_cluster(options.nodes)
         source.clock_offset = -STEP_SECONDS * 10**6
@@ -48,7 +55,8 @@ def main() -> tuple[bool, str]:
         source.insert_rows(1000, 1000)
         cluster.require_exact_result(*node_ids)
         cluster.kill_nodes(*node_ids)
-        shift_modification_times([] if options.control else log_paths, step_time_nanos)
+        for disk in [] if options.control else disks:
+            shift_write_times(disk, log_paths, step_time_nanos)
         wrapper = cluster.directory / "start-in-pid-namespace"
         wrapper.write_text(f'#!/bin/sh\nexec unshare --pid --mount-proc --kill-child "{cluster.launcher}" "$@"\n')
         wrapper.chmod(0o755)
@@ -63,5 +71,6 @@ def main() -> tuple[bool, str]:
         return True, "the source resumed after the restart"
 
 
+enter_mount_namespace()
 enter_network_namespace()
 run_main("clock_step_makes_disks_look_restored", main)

@@ -7,7 +7,6 @@ import io.livemirror.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Objects;
@@ -49,11 +48,8 @@ record ConfiguredStoreLocation(NodeConfig config) implements StoreLocation {
             return false;
         }
         try (Stream<Path> versions = Files.list(getDirectory().resolve("catalog"))) {
-            BasicFileAttributes newest = Files.readAttributes(
-                    versions.max(Comparator.naturalOrder()).orElseThrow(), BasicFileAttributes.class);
-            return newest.creationTime()
-                    .toInstant()
-                    .isAfter(newest.lastModifiedTime().toInstant().plus(FILE_TIME_TOLERANCE));
+            return FileTimes.readTimes(versions.max(Comparator.naturalOrder()).orElseThrow())
+                    .isCopy(FILE_TIME_TOLERANCE);
         }
     }
 

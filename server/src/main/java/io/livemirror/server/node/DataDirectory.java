@@ -12,8 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -86,12 +86,11 @@ public final class DataDirectory implements AutoCloseable {
 
     /** A file that a tool has put back with its modification time was created after that time, and after the disk's id. */
     private boolean hasRestoredFile(Path idFile) throws IOException {
-        FileTime idTime = Files.getLastModifiedTime(idFile);
+        Instant idTime = Files.getLastModifiedTime(idFile).toInstant();
         try (Stream<Path> logFiles = Files.list(getLogDirectory())) {
             for (Path file : Stream.concat(Stream.of(idFile), logFiles).toList()) {
-                BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-                if (attributes.creationTime().compareTo(attributes.lastModifiedTime()) > 0
-                        && attributes.creationTime().compareTo(idTime) > 0) {
+                FileTimes times = FileTimes.readTimes(file);
+                if (times.isCopy(Duration.ZERO) && times.creationTime().isAfter(idTime)) {
                     return true;
                 }
             }
