@@ -245,6 +245,17 @@ class FormerObjectRightsTest extends ServerTestBase {
             SELECT CASE WHEN cardinality(array_agg(id)) = 1 THEN (array_agg(id))[1] END FROM customer GROUP BY id % 2|true
             SELECT CASE WHEN t LIKE '1%' THEN t END FROM (SELECT concat(count(*), id) AS t FROM customer GROUP BY id) c|true
             SELECT coalesce(max(0) FILTER (WHERE id < 0), (SELECT max(id) FROM staff)) FROM customer GROUP BY id % 2|true
+            SELECT (array_agg(id))[nullif(cardinality(array_agg(id)), 2)] FROM customer GROUP BY id % 2|true
+            SELECT substring(string_agg(id::text, ',') FROM '^[^,]*$') FROM customer GROUP BY id % 2|true
+            SELECT string_agg(id::text, '' ORDER BY id)::varchar(1) FROM customer GROUP BY id % 2|true
+            SELECT array_agg(id > 0) = '{true}' FROM customer GROUP BY id % 2|true
+            SELECT sum(id) * (sum(id) < 100)::int FROM customer GROUP BY id % 2|true
+            SELECT least(sum(id), 100) FROM customer GROUP BY id % 2|true
+            SELECT CASE WHEN sum(id) < 100 THEN sum(id) END FROM customer GROUP BY id % 2|true
+            SELECT sum(n) FILTER (WHERE n < 100) FROM (SELECT id, sum(id) AS n FROM customer GROUP BY 1) t GROUP BY id % 2|true
+            SELECT to_char(sum(id), '999'), sqrt(sum(id)) AS root, count(*) > 1 AS is_shared, max(id) IS NULL AS is_empty, sum(id)::text AS label FROM customer GROUP BY id|false
+            SELECT array_to_string(array_agg(id), ','), cardinality(array_agg(id)), upper(max(id::text)), date_trunc('day', max(to_timestamp(id))) FROM customer GROUP BY id|false
+            SELECT CASE WHEN max(id) BETWEEN 1 AND 9 THEN 'low' ELSE 'high' END, CASE rank() OVER (ORDER BY id) WHEN 1 THEN 'first' END AS label FROM customer GROUP BY id|false
             SELECT CASE WHEN sum(id) > 0 THEN sum(id) ELSE 0 END, sum(id) / (SELECT count(*) FROM staff) AS share FROM customer GROUP BY id|false
             SELECT array_agg(c.id ORDER BY o.id), max(CASE WHEN o.id = 1 THEN c.id::text END) FROM customer c, opt_out o GROUP BY c.id % 2|false
             SELECT id, count(*) FROM customer GROUP BY 1 INTERSECT SELECT 1, 1|true

@@ -1,5 +1,6 @@
 package io.livemirror.sql.binder;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
@@ -23,9 +24,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the aggregates and window functions of a view whose result can decide whether it shows a row or another value. A result does that
- * in a condition, and in any expression with a second variable, apart from a sum, a difference, a concatenation, and a
- * product with a total or a quotient by one. Those can hide no more than a plain aggregate can. See journal/bugs/access25-arithmetic-mask.md.
+ * Finds the aggregates and window functions of a view whose result can decide whether it shows a row or a value. Each one counts as such,
+ * unless only the operations that are listed here lie between it and the view's columns: arithmetic, formatting, and labels for its
+ * ranges. Those can hide no more than a plain aggregate can. See journal/bugs/access40-mask-of-one-aggregate.md.
  */
 final class AggregateConditions {
     private static final Set<String> TOTAL_FUNCTION_NAMES =
@@ -39,8 +40,54 @@ final class AggregateConditions {
     private static final Set<String> SCALING_FUNCTION_NAMES =
             Set.of("+", "*", "abs", "round", "trunc", "ceil", "floor", "greatest", "extract", "date_part");
 
+    /** With constants as their other operands, these transform each value in the same way, and select no part of a list. */
+    private static final Set<String> UNIFORM_FUNCTION_NAMES = Set.of(
+            "sqrt",
+            "cbrt",
+            "^",
+            "power",
+            "pow",
+            "exp",
+            "ln",
+            "log",
+            "log10",
+            "ceiling",
+            "/",
+            "div",
+            "%",
+            "mod",
+            "to_char",
+            "to_timestamp",
+            "date",
+            "date_trunc",
+            "date_bin",
+            "timezone",
+            "age",
+            "justify_interval",
+            "justify_hours",
+            "justify_days",
+            "pg_size_pretty",
+            "upper",
+            "lower",
+            "initcap",
+            "length",
+            "char_length",
+            "cardinality",
+            "array_length",
+            "json_array_length",
+            "jsonb_array_length",
+            "array_to_string",
+            "array_to_json",
+            "to_json",
+            "to_jsonb",
+            "jsonb_pretty",
+            "md5");
+
     /** These return one row's value, as a LIMIT does. */
     private static final Set<String> SELECTING_FUNCTION_NAMES = Set.of("first_value", "last_value", "nth_value");
+
+    private static final Set<TypeKind> LIST_KINDS =
+            Set.of(TypeKind.ARRAY, TypeKind.JSON, TypeKind.JSONB, TypeKind.BYTEA);
 
     private static final Value CONSTANT = new Value(Form.TOTAL, Set.of(), Set.of());
 
@@ -138,6 +185,9 @@ final class AggregateConditions {
         Optional.ofNullable(call.filter()).ifPresent(operands::add);
         List<Value> values = deriveValues(operands);
         Set<LogicalNode> nodes = new HashSet<>(applyFunction(values).nodes);
+        if (call.filter() != null) {
+            decidingNodes.addAll(values.getLast().nodes);
+        }
         nodes.add(node);
         Form form = !mergeValues(values).isLinear()
                 ? Form.OTHER
@@ -189,10 +239,6 @@ final class AggregateConditions {
         }
         List<Value> operands = deriveValues(Expressions.getChildren(expression));
         Value merged = mergeValues(operands);
-        if (expression instanceof Expression.Case && !returnsOnlyTotals(operands)) {
-            // One variable, such as a list or a document, can hold both the condition and the hidden value.
-            decidingNodes.addAll(merged.nodes);
-        }
         if (merged.nodes.isEmpty()) {
             return merged.variables.isEmpty() ? CONSTANT : new Value(Form.LINEAR, merged.variables, Set.of());
         }
@@ -206,16 +252,48 @@ final class AggregateConditions {
         Form form = expression instanceof Expression.Call call && merged.isLinear()
                 ? findCombinedForm(call.name(), operands)
                 : null;
-        return form == null
-                ? applyFunction(operands)
-                : new Value(form, hasOneVariableOperand ? merged.variables : Set.of(expression), merged.nodes);
+        if (form != null) {
+            return new Value(form, hasOneVariableOperand ? merged.variables : Set.of(expression), merged.nodes);
+        }
+        // One variable, such as a list or a sum, can be both the condition and the hidden value.
+        if (!isUniform(expression, operands, hasOneVariableOperand)) {
+            decidingNodes.addAll(merged.nodes);
+        }
+        return applyFunction(operands);
     }
 
-    /** {@code caseOperands} are the condition and the result of each branch, and then the ELSE result. A constant counts as a total. */
-    private static boolean returnsOnlyTotals(List<Value> caseOperands) {
-        return IntStream.range(0, caseOperands.size())
-                .filter(index -> index % 2 == 1 || index == caseOperands.size() - 1)
-                .allMatch(index -> caseOperands.get(index).form == Form.TOTAL);
+    /** Returns whether {@code expression} shows as much of one value of its only variable as of any other. */
+    private static boolean isUniform(Expression expression, List<Value> operands, boolean hasOneVariableOperand) {
+        return switch (expression) {
+            case Expression.Call call ->
+                hasOneVariableOperand
+                        && (UNIFORM_FUNCTION_NAMES.contains(call.name())
+                                || COMBINING_FUNCTION_NAMES.contains(call.name()));
+            case Expression.And _, Expression.Or _, Expression.Not _, Expression.IsNull _ -> true;
+            case Expression.Comparison comparison -> isScalar(comparison.left());
+            case Expression.InList list -> isScalar(list.operand());
+            // The operands are the condition and the result of each branch, and then the ELSE result.
+            case Expression.Case choice ->
+                IntStream.range(0, operands.size())
+                        .filter(index -> index % 2 == 1 || index == operands.size() - 1)
+                        .mapToObj(operands::get)
+                        .allMatch(result ->
+                                result.variables.isEmpty() || (result.form == Form.TOTAL && testsOnlySigns(choice)));
+            default -> false;
+        };
+    }
+
+    /** A text, an array or a document can hold the values of several rows. */
+    private static boolean isScalar(Expression value) {
+        TypeKind kind = value.type().kind();
+        return !kind.isString() && !LIST_KINDS.contains(kind);
+    }
+
+    private static boolean testsOnlySigns(Expression.Case choice) {
+        return choice.branches().stream()
+                .allMatch(branch -> branch.condition() instanceof Expression.IsNull
+                        || (branch.condition() instanceof Expression.Comparison comparison
+                                && (isZero(comparison.left()) || isZero(comparison.right()))));
     }
 
     /** All {@code operands} but one are constants. */
@@ -227,7 +305,16 @@ final class AggregateConditions {
                         || (call.name().equals("nullif")
                                 && operands.getFirst().form == Form.TOTAL
                                 && isZero(call.arguments().getLast()))
-                : expression instanceof Expression.Cast || expression instanceof Expression.Coalesce;
+                : expression instanceof Expression.Cast cast
+                        ? !truncatesList(cast)
+                        : expression instanceof Expression.Coalesce;
+    }
+
+    private static boolean truncatesList(Expression.Cast cast) {
+        return !isScalar(cast.operand())
+                && cast.type().kind().isString()
+                && !cast.type().equals(DataType.TEXT)
+                && !cast.type().equals(DataType.VARCHAR);
     }
 
     /** Returns null if one of the linear {@code operands} can hide another. */
