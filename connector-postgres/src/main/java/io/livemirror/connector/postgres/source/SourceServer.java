@@ -114,6 +114,7 @@ public final class SourceServer {
             SourceUrl.requireNoPassword(nameAndValue[0], nameAndValue[1]);
             properties.setProperty(name, decodeText(nameAndValue[1]));
         }
+        SourceUrl.requirePlainUser(properties.getProperty("user", ""), properties.containsKey("password"));
         try {
             tls = LibpqTls.parseOptions(properties);
         } catch (IllegalArgumentException exception) {

@@ -23,6 +23,25 @@ class MisplacedPasswordTest {
                 .hasMessageNotContaining("secret");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ana&password=secret", "ana;Password=secret:1", "ana%3Asecret", "ana&password%3Dsecret"})
+    void passwordInTheUserNameIsRefused(String user) {
+        assertThatThrownBy(() -> new SourceServer("postgresql://" + user + "@localhost/shop"))
+                .hasMessageContaining("user:password")
+                .hasMessageNotContaining("secret");
+        assertThatThrownBy(() ->
+                        SourceUrl.parse("mysql://" + user + "@localhost/shop", "mysql", 3306, "database", List.of()))
+                .hasMessageContaining("user:password")
+                .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void userNameCanHaveAColonIfThePasswordIsGiven() {
+        assertThatNoException().isThrownBy(() -> new SourceServer("postgresql://a%3Ab:secret@localhost/shop"));
+        assertThatNoException().isThrownBy(() -> new SourceServer("postgresql://a%3Ab@localhost/shop?password=secret"));
+        assertThatNoException().isThrownBy(() -> new SourceServer("postgresql://a%3Ab:@localhost/shop"));
+    }
+
     @Test
     void passwordsAndEncodedNamesAreAccepted() {
         String suffix = "password%3D?password=password=1";

@@ -44,6 +44,7 @@ public record SourceUrl(
             parameters.put(pair[0], decodePart(pair[1]));
         }
         requireNoPassword(pathName, parts.group(4));
+        requirePlainUser(decodePart(parts.group(1)), parts.group(2) != null);
         return new SourceUrl(
                 decodePart(parts.group(1)),
                 decodePart(parts.group(2)),
@@ -61,6 +62,14 @@ public record SourceUrl(
             throw createError(
                     "its %s contains a password parameter; put ? before the first parameter, and & between the others"
                             .formatted(partName));
+        }
+    }
+
+    /** Refuses a decoded {@code user}, which errors quote, that has absorbed the password through a wrong or an encoded separator. */
+    public static void requirePlainUser(String user, boolean hasPassword) {
+        if (user.toLowerCase(Locale.ROOT).contains("password=") || (!hasPassword && user.contains(":"))) {
+            throw createError(
+                    "its user name seems to contain the password; write user:password@host, without encoding that colon, or user:@host for no password");
         }
     }
 
