@@ -43,6 +43,23 @@ class SetConfigTest extends ServerTestBase {
                 WITH c AS (SELECT set_config('a.b', '2', true)) SELECT 7 FROM c -> 7 -> 2
                 SELECT n FROM (SELECT n, set_config('a.b', n::text, true) FROM generate_series(2, 3) n) q -> 2;3 -> 3
                 SELECT EXISTS (SELECT set_config('a.b', '2', true)) -> t -> 1
+                SELECT 7 FROM (SELECT (SELECT set_config('a.b', '2', true))) q -> 7 -> 2
+                SELECT 7 FROM (SELECT (SELECT (SELECT set_config('a.b', '2', true)))) q -> 7 -> 2
+                SELECT 7 FROM (SELECT ARRAY(SELECT set_config('a.b', '2', true))) q -> 7 -> 2
+                SELECT 7 FROM (SELECT 'x' IN (SELECT set_config('a.b', '2', true))) q -> 7 -> 2
+                SELECT n FROM (SELECT n, (SELECT set_config('a.b', n::text, true)) FROM generate_series(2, 2) n) q -> 2 -> 2
+                SELECT 7 FROM (SELECT CASE WHEN false THEN (SELECT set_config('a.b', '2', true)) END) q -> 7 -> 1
+                SELECT count(*) FROM (SELECT (SELECT set_config('a.b', '2', true)) FROM generate_series(1, 0)) q -> 0 -> 1
+                SELECT count(x) FROM (SELECT (SELECT set_config('a.b', '2', true)) x FROM generate_series(1, 0)) q -> 0 -> 1
+                SELECT set_config('a.b', '2', true), (SELECT set_config('a.b', '3', true)) -> 2|3 -> 3
+                SELECT n FROM generate_series(1, 2) n WHERE (SELECT set_config('a.b', '2', true)) IS NOT NULL -> 1;2 -> 2
+                SELECT CASE n WHEN 3 THEN (SELECT set_config('a.b', '2', true)) ELSE 'x' END FROM generate_series(1, 2) n -> x;x -> 1
+                SELECT n FROM generate_series(1, 3) n LIMIT (SELECT set_config('a.b', '2', true))::int -> 1;2 -> 2
+                SELECT n, (SELECT set_config('a.b', '2', true)), count(*) FROM generate_series(1, 1) n GROUP BY 1, 2 -> 1|2|1 -> 2
+                SELECT n FROM generate_series(1, 3) n WHERE n::text IN (SELECT set_config('a.b', '2', true)) -> 2 -> 2
+                WITH c AS (SELECT '2' v) SELECT (SELECT set_config('a.b', v, true) FROM c) -> 2 -> 2
+                SELECT count(*) FROM (SELECT 'x' IN (SELECT set_config('a.b', '2', true)) FROM generate_series(1, 0)) q -> 0 -> 1
+                SELECT EXISTS (SELECT (SELECT set_config('a.b', '2', true))) -> t -> 1
                 SELECT set_config('a.b', n::text, true) FROM generate_series(2, 9) n LIMIT 1 -> 2 -> 2
                 SELECT set_config('a.b', n::text, true) FROM generate_series(2, 9) n ORDER BY abs(n - 5) LIMIT 1 -> 5 -> 5
                 SELECT set_config('a.b', n::text, true) FROM generate_series(2, 3) n ORDER BY n DESC -> 3;2 -> 2

@@ -3,6 +3,7 @@ package io.livemirror.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,20 @@ class SettingsTest extends ServerTestBase {
         assertThat(client.queryError("SET DateStyle = 'German'")).startsWith("0A000");
         assertThat(client.queryError("ALTER ROLE livemirror SET staleness_wait = 'long'"))
                 .startsWith("22023");
+    }
+
+    @Test
+    void settingThatOnlyPostgresHasIsUnsupported() throws IOException {
+        for (String statement : List.of(
+                "SET lc_monetary = 'C'",
+                "RESET LC_MONETARY",
+                "SHOW lc_monetary",
+                "ALTER ROLE livemirror SET lc_monetary = 'C'",
+                "SELECT set_config('lc_monetary', 'C', true)",
+                "SELECT current_setting('lc_monetary')")) {
+            assertThat(client.queryError(statement)).startsWith("0A000").containsIgnoringCase("lc_monetary");
+        }
+        assertThat(client.queryError("SELECT current_setting('lc_money')")).startsWith("42704");
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Setting;
 import io.livemirror.definition.setting.Settings;
+import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.scan.GatewayTables;
@@ -30,6 +31,8 @@ import io.livemirror.storage.SnapshotPin;
 import io.livemirror.system.SessionSignal;
 import io.livemirror.system.SystemTables;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +40,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The session as one statement's expressions and virtual tables see it. It keeps the values of the statement's start. */
-final class StatementContext implements EvaluationContext, CatalogSession, GatewayTables {
+final class StatementContext implements EvaluationContext, CatalogSession, GatewayTables, DeferredEffects {
     private final SessionState state;
     private final Catalog catalog;
     private final Catalog roleCatalog;
@@ -58,6 +62,11 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
     private final long transactionMicros;
     private final long statementMicros;
     private final Map<String, RoleRights> rightsByRoleName = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Runnable>> deferredChangesById = new ConcurrentHashMap<>();
+
+    /** Receives the changes of settings while a subquery defers them. */
+    private volatile @Nullable List<Runnable> deferredChanges;
+
     private volatile @Nullable DatabaseMetadata metadata;
     private @Nullable Map<String, Optional<String>> keptSettings;
     private @Nullable SearchPath keptSearchPath;
@@ -200,7 +209,34 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
         state.changeSetting(name, value, isLocal);
         Setting<?> setting = Settings.getSetting(name);
         settings.copyValue(setting.equals(Settings.SESSION_AUTHORIZATION) ? Settings.ROLE : setting, state.settings);
+        List<Runnable> changes = deferredChanges;
+        if (changes != null) {
+            changes.add(() -> changeSetting(name, value, isLocal));
+        }
         return Objects.requireNonNull(state.findSettingText(name, settings));
+    }
+
+    @Override
+    public <T> T callDeferring(int id, Supplier<T> subquery) {
+        List<Runnable> outerChanges = deferredChanges;
+        List<Runnable> changes = Collections.synchronizedList(new ArrayList<>());
+        SessionSettings.State saved = state.settings.getState();
+        deferredChanges = changes;
+        try {
+            return subquery.get();
+        } finally {
+            deferredChanges = outerChanges;
+            if (!changes.isEmpty()) {
+                state.settings.restoreState(saved);
+                deferredChangesById.put(id, changes);
+            }
+        }
+    }
+
+    @Override
+    public void applyEffects(int id) {
+        Objects.requireNonNullElse(deferredChangesById.remove(id), List.<Runnable>of())
+                .forEach(Runnable::run);
     }
 
     @Override

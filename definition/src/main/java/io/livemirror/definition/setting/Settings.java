@@ -4,7 +4,7 @@ import static io.livemirror.definition.setting.Setting.Flag.READ_ONLY;
 import static io.livemirror.definition.setting.Setting.Flag.REPORTED;
 
 import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
+import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.distribution.Distributor;
 import java.time.ZoneOffset;
 import java.util.Collection;
@@ -169,8 +169,7 @@ public final class Settings {
     }
 
     public static LivemirrorException createUnrecognized(String name) {
-        return new LivemirrorException(
-                SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+        return PostgresNames.createMissingSettingError(name);
     }
 
     /** Formats a snapshot timestamp as results report it: in UTC, whatever the session's time zone. */

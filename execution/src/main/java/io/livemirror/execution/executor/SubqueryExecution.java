@@ -8,6 +8,7 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Literal;
@@ -67,9 +68,11 @@ final class SubqueryExecution extends StreamingSink {
      * node, and whose message identifies the subquery.
      */
     static void executeBind(BindReferences node, NodeRun run) {
-        List<Literal> values;
+        List<? extends Expression> values;
         try {
-            values = fetchValues(node, run);
+            values = PlanRewriter.containsExpression(node.subquery(), ExpressionProperties::hasSideEffect)
+                    ? fetchValuesWithEffects(node, run)
+                    : fetchValues(node, run);
         } catch (LivemirrorException error) {
             if (!isDeferrable(error)) {
                 throw error;
@@ -98,6 +101,18 @@ final class SubqueryExecution extends StreamingSink {
         } catch (LivemirrorException error) {
             throw error.getMessage().contains(marker) ? subqueryError : error;
         }
+    }
+
+    private static List<Expression> fetchValuesWithEffects(BindReferences node, NodeRun run) {
+        int id = node.referenceIds().getFirst();
+        return run
+                .context()
+                .getEvaluationContext()
+                .getService(DeferredEffects.class)
+                .callDeferring(id, () -> fetchValues(node, run))
+                .stream()
+                .map(value -> DeferredEffects.attachEffects(id, value))
+                .toList();
     }
 
     private static List<Literal> fetchValues(BindReferences node, NodeRun run) {

@@ -14,6 +14,7 @@ import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Evaluator;
 import io.livemirror.execution.expression.Expression;
@@ -42,6 +43,12 @@ final class SystemFunctions {
             registry.addSessionFunction(signature, SystemFunctions::readSetting);
             registry.addVolatileSessionFunction("volatile_" + signature, SystemFunctions::readSetting);
         }
+        registry.addVolatileSessionFunction(DeferredEffects.FUNCTION_NAME + "(int4) bool", (context, arguments) -> {
+            if (arguments[0] instanceof Long id) {
+                context.getService(DeferredEffects.class).applyEffects(id.intValue());
+            }
+            return true;
+        });
         registry.addNullableFunction(
                 "pg_typeof(any) regtype",
                 row -> new ObjectIdentifier(
@@ -100,8 +107,7 @@ final class SystemFunctions {
         }
         String value = context.findSetting(name);
         if (value == null && !(arguments[arguments.length - 1] instanceof Boolean allowsMissing && allowsMissing)) {
-            throw new LivemirrorException(
-                    SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+            throw PostgresNames.createMissingSettingError(name);
         }
         return value;
     }

@@ -3,11 +3,14 @@ package io.livemirror.sql.binder;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.aggregate.AggregateFunctions;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
@@ -42,11 +45,23 @@ final class SubqueryBinder {
             case SCALAR -> {
                 ColumnReference column = getOnlyColumn(query);
                 context.subqueryNames.put(subquery, query.columns().getFirst().name());
-                yield addScalar(query.plan(), column);
+                yield keepSideEffects(query.plan(), addScalar(query.plan(), column));
             }
             case ARRAY -> addArray(query);
-            case EXISTS -> addExists(removeSideEffects(query.plan()));
+            case EXISTS -> {
+                LogicalNode plan = removeSideEffects(query.plan());
+                yield keepSideEffects(plan, addExists(plan));
+            }
         };
+    }
+
+    /** As in PostgreSQL, a select list evaluates such a subquery even if nothing reads its {@code result}. */
+    private static Expression keepSideEffects(LogicalNode plan, Expression result) {
+        return hasSideEffect(plan) ? DeferredEffects.attachEffects(DeferredEffects.NO_ID, result) : result;
+    }
+
+    private static boolean hasSideEffect(LogicalNode plan) {
+        return plan.listExpressions().stream().anyMatch(ExpressionProperties::hasSideEffect);
     }
 
     Expression bindComparison(ExpressionNode.SubqueryComparison comparison) {
@@ -57,10 +72,15 @@ final class SubqueryBinder {
                     SqlState.SYNTAX_ERROR,
                     "subquery has too " + (operands.size() < query.columns().size() ? "many" : "few") + " columns");
         }
-        if (comparison.symbol().equals(comparison.isAll() ? "<>" : "=")) {
+        // A join would not defer its side effects.
+        boolean needsArray = operands.size() == 1
+                && operands.getFirst().type().kind() != TypeKind.ARRAY
+                && hasSideEffect(query.plan())
+                && query.plan().getFreeColumns().isEmpty();
+        if (comparison.symbol().equals(comparison.isAll() ? "<>" : "=") && !needsArray) {
             List<Expression> tests = RowComparisons.compareFields(
                     ComparisonOperator.EQUAL, operands, NamedColumn.getValues(query.columns()));
-            Expression mark = addMark(query.plan(), tests);
+            Expression mark = keepSideEffects(query.plan(), addMark(query.plan(), tests));
             return comparison.isAll() ? new Expression.Not(mark) : mark;
         }
         if (operands.size() != 1) {
@@ -168,7 +188,10 @@ final class SubqueryBinder {
         Expression array =
                 addScalar(LogicalNode.of(new Aggregate(List.of(), List.of(call)), query.plan()), call.column());
         return new Expression.Coalesce(
-                List.of(array, Coercions.coerceImplicitly(Literal.ofUnknown("{}"), arrayType)), arrayType);
+                List.of(
+                        keepSideEffects(query.plan(), array),
+                        Coercions.coerceImplicitly(Literal.ofUnknown("{}"), arrayType)),
+                arrayType);
     }
 
     /** EXISTS does not evaluate its select list, which the optimizer would keep for a side effect. */
