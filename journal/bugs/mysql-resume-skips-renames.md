@@ -6,7 +6,7 @@
 
 **Fix.** `DdlReplayer` interprets the statements between the saved position and the new one. The mappings keep their ids, and the mirror follows the result like one PostgreSQL reading.
 
-**Limit.** If the server has purged that log, has diverged from it or has another database, nothing records the renames. The source then matches by name, and the node logs a warning.
+**Limit.** If the server has purged that log, has diverged from it or has another database, nothing records the renames. The source then matches by name, and [fails the tables that a rename can have opened](access39-lost-log-hides-renames.md).
 
 **Test.** `MysqlDdlTest.reloadFollowsTheRenamesThatItSkips`.
 

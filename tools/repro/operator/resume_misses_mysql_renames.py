@@ -3,9 +3,10 @@
 
 P326, P327 and P330. After the backup, MySQL exchanges two tables' names, and gives a dropped column's name to another column.
 RESUME loads the tables by name, although the binary log has those statements. A role then reads a table and a column that it was
-never granted, and a running cluster refuses both. --control makes the backup after the migration.
+never granted, and a running cluster refuses both. --control makes the backup after the migration. With --purge the log lacks it.
 """
 
+import sys
 import time
 
 from procedures import IS_CONTROL, erase_cluster, run_backup, run_restore
@@ -35,6 +36,11 @@ def list_leaks(cluster: FaultCluster) -> list[str]:
     return leaking_queries
 
 
+def purge_logs(server: MysqlServer) -> bool:
+    server.execute_sql(f"PURGE BINARY LOGS TO '{server.execute_sql('SHOW BINARY LOGS')[-1][0]}'")
+    return len(server.execute_sql("SHOW BINARY LOGS")) == 1
+
+
 def main() -> tuple[bool, str]:
     with create_fault_cluster() as cluster:
         cluster.memory, cluster.extra_config = "1g", ["checkpoint_interval_seconds = 1"]
@@ -61,6 +67,9 @@ def main() -> tuple[bool, str]:
         require(not IS_CONTROL or run_backup(cluster)[0] == 0, "the backup failed")
 
         erase_cluster(cluster)
+        if "--purge" in sys.argv:
+            server.execute_sql("FLUSH BINARY LOGS")
+            wait_until(lambda: purge_logs(server), "the binary logs are purged")
         require(run_restore(cluster)[0] == 0, "the restore failed")
         cluster.start_nodes(1)
         cluster.wait_until_ready(1)

@@ -159,9 +159,43 @@ class MysqlServerTest extends SourceTestBase {
         cluster.execute("ALTER SOURCE " + shard.name() + " RELOAD");
         assertEqualAfterLoad(shard, "SELECT * FROM item");
 
+        executeAndPurge(shard, INCREMENT);
+        MysqlShard other = MysqlShard.create(server);
+        other.execute(ITEM);
+        String change = "ALTER SOURCE %s CONNECTION '%s'".formatted(shard.name(), other.formatUrl());
+        assertThatThrownBy(() -> cluster.execute(change)).hasMessageContaining("the source mirrors database");
+        cluster.execute(change + " RELOAD");
+        assertEqualAfterLoad(other, "SELECT * FROM item");
+    }
+
+    @Test
+    void purgedRenamesOpenNoOtherData() throws Exception {
+        MysqlShard shard = MysqlShard.create(server);
+        shard.execute(ITEM, """
+                CREATE TABLE report (id int PRIMARY KEY, body text); CREATE TABLE draft LIKE report; INSERT INTO draft VALUES (1, 'secret');
+                CREATE TABLE customer (id int PRIMARY KEY, phone text, private_phone text); INSERT INTO customer VALUES (1, 'public', 'secret')""");
+        cluster.execute(shard.formatCreateSource());
+        queryAfterLoad("SELECT 1 FROM item, report, draft, customer");
+        cluster.execute(
+                "CREATE ROLE analyst; GRANT SELECT ON item, report TO analyst; GRANT SELECT (phone) ON customer TO analyst");
+        executeAndPurge(shard, """
+                RENAME TABLE report TO swapped, draft TO report, swapped TO draft; ALTER TABLE item ADD note text;
+                ALTER TABLE customer DROP phone; ALTER TABLE customer RENAME COLUMN private_phone TO phone""");
+        cluster.execute("ALTER SOURCE " + shard.name() + " RELOAD");
+        queryAfterLoad("SELECT 1 FROM item, draft");
+
+        for (String name : List.of("report", "customer")) {
+            assertThatThrownBy(() -> queryMirror("TABLE " + name)).hasMessageContaining("can have been renamed from");
+            cluster.execute("ALTER SOURCE %s RELOAD TABLE %s".formatted(shard.name(), name));
+            assertEqualAfterLoad(shard, "SELECT * FROM " + name);
+        }
+        cluster.execute("SET ROLE analyst; SELECT note, body, phone FROM item, report, customer");
+    }
+
+    private static void executeAndPurge(MysqlShard shard, String script) throws Exception {
         shard.execute("SET GLOBAL read_only = ON");
         waitForError(shard, "read-only");
-        shard.execute(INCREMENT, "FLUSH BINARY LOGS");
+        shard.execute(script, "FLUSH BINARY LOGS");
         String lastFileName = shard.queryRows("SHOW BINARY LOGS").getLast().replaceFirst("\\|.*", "");
         waitUntil(() -> {
             shard.execute("PURGE BINARY LOGS TO '" + lastFileName + "'");
@@ -169,12 +203,6 @@ class MysqlServerTest extends SourceTestBase {
         });
         shard.execute("SET GLOBAL read_only = OFF");
         waitForError(shard, "has purged the transactions");
-        MysqlShard other = MysqlShard.create(server);
-        other.execute(ITEM);
-        String change = "ALTER SOURCE %s CONNECTION '%s'".formatted(shard.name(), other.formatUrl());
-        assertThatThrownBy(() -> cluster.execute(change)).hasMessageContaining("the source mirrors database");
-        cluster.execute(change + " RELOAD");
-        assertEqualAfterLoad(other, "SELECT * FROM item");
     }
 
     @Test

@@ -88,6 +88,11 @@ public record DatabaseSchema(
     }
 
     @Override
+    public boolean identifiesTablesByLog() {
+        return true;
+    }
+
+    @Override
     public boolean wasConvertedInUtc(PublishedTable table, PublishedColumn column) {
         return Objects.requireNonNull(findTable(table))
                 .getPublishedColumn(column)

@@ -12,8 +12,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -34,7 +36,8 @@ final class ColumnGrantUpdater {
         this.lineage = lineage;
     }
 
-    void updateRoles(CatalogEditor editor) {
+    /** {@code isNewTable} is whether the source had neither this table nor another in the mirrored one, so it has moved no values. */
+    void updateRoles(CatalogEditor editor, boolean isNewTable) {
         Catalog catalog = editor.getCatalog();
         for (RoleDefinition role : catalog.roles().values()) {
             Set<Grant> oldGrants = role.grants().stream()
@@ -42,14 +45,39 @@ final class ColumnGrantUpdater {
                             grant.objectId() == tableId && !grant.columnIds().isEmpty())
                     .collect(Collectors.toSet());
             if (oldGrants.stream().anyMatch(this::needsUpdate)) {
-                Set<Grant> newGrants =
-                        deriveGrants(oldGrants, catalog.features().hasLevel2());
+                Set<Grant> newGrants = deriveGrants(
+                        isNewTable ? extendGrants(oldGrants, catalog) : oldGrants,
+                        catalog.features().hasLevel2());
                 List<Grant> grants = new ArrayList<>(role.grants());
                 grants.removeIf(grant -> oldGrants.contains(grant) && !newGrants.contains(grant));
                 newGrants.stream().filter(grant -> !oldGrants.contains(grant)).forEach(grants::add);
                 editor.putRole(role.withGrants(grants));
             }
         }
+    }
+
+    /** A grant that is pending only because of staged sources covers a new table, as it would without them. */
+    private Set<Grant> extendGrants(Set<Grant> grants, Catalog catalog) {
+        List<Integer> activeIds = bindings.keySet().stream()
+                .filter(id -> id != sourceId
+                        && !Objects.requireNonNull(catalog.sources().get(id)).staged())
+                .toList();
+        Set<Grant> extended = new HashSet<>(grants);
+        for (Grant grant : grants) {
+            IntFunction<Grant> copier = id -> new Grant(Privilege.PENDING_SELECT, tableId, grant.columnIds(), id);
+            if (activeIds.stream().allMatch(id -> grants.contains(copier.apply(id)) || !hasValues(id, grant))
+                    && activeIds.contains(grant.sourceId())) {
+                extended.add(copier.apply(sourceId));
+            }
+        }
+        return extended;
+    }
+
+    private boolean hasValues(int ownerId, Grant grant) {
+        TableBinding binding = Objects.requireNonNull(bindings.get(ownerId));
+        return grant.columnIds().stream()
+                .anyMatch(id -> binding.findColumn(id) != null
+                        || binding.releasedColumnIds().contains(id));
     }
 
     private boolean needsUpdate(Grant grant) {

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,6 +60,34 @@ final class GrantRevoker {
         restrictRelations(editor, editor.getCatalog(), 0, tableId, 0, viewIds, _ -> true);
     }
 
+    /** Returns a test of whether a reader of {@code toId} or of its views would gain rows that moved there from a mirrored table, or from 0. */
+    static IntPredicate createExposureTest(Catalog catalog, int toId) {
+        Set<Integer> exposingIds = addDependentViews(catalog, Set.of(toId));
+        List<Set<Integer>> readableIds = catalog.roles().values().stream()
+                .filter(role -> role.grants().stream().anyMatch(grant -> exposingIds.contains(grant.objectId())))
+                .map(role -> role.grants().stream()
+                        .filter(grant -> grant.columnIds().isEmpty())
+                        .map(Grant::objectId)
+                        .collect(Collectors.toSet()))
+                .toList();
+        return fromId -> readableIds.stream()
+                .anyMatch(ids -> !ids.contains(fromId)
+                        || catalog.getAccess().getRowSecurity(fromId).isEnabled());
+    }
+
+    private static Set<Integer> addDependentViews(Catalog catalog, Set<Integer> relationIds) {
+        Set<Integer> ids = new HashSet<>(relationIds);
+        for (int count = 0; count != ids.size(); ) {
+            count = ids.size();
+            catalog.views().forEach((viewId, view) -> {
+                if (!Collections.disjoint(view.referencedRelationIds(), ids)) {
+                    ids.add(viewId);
+                }
+            });
+        }
+        return ids;
+    }
+
     private static boolean hasTableGrant(RoleDefinition role, int tableId) {
         return role.grants().stream()
                 .anyMatch(grant ->
@@ -74,15 +103,7 @@ final class GrantRevoker {
             int toId,
             Set<Integer> relationIds,
             Predicate<RoleDefinition> isAffected) {
-        Set<Integer> exposingIds = new HashSet<>(relationIds);
-        for (int count = 0; count != exposingIds.size(); ) {
-            count = exposingIds.size();
-            base.views().forEach((viewId, view) -> {
-                if (!Collections.disjoint(view.referencedRelationIds(), exposingIds)) {
-                    exposingIds.add(viewId);
-                }
-            });
-        }
+        Set<Integer> exposingIds = addDependentViews(base, relationIds);
         for (RoleDefinition role : editor.getCatalog().roles().values()) {
             RoleDefinition former = Objects.requireNonNull(base.roles().get(role.id()));
             if (!isAffected.test(former)) {

@@ -73,13 +73,16 @@ final class TableReconciler {
                         || mirrored.origin.formerTableIds.contains(sameRelation.tableId()));
         TableMapping previous = isContinued ? sameRelation : null;
         try {
-            return mapTable(previous, wasMember);
+            return mapTable(
+                    previous,
+                    wasMember,
+                    sameRelation == null && mirrored.oldBinding.columns().isEmpty());
         } catch (LivemirrorException exception) {
             return recordProblem(previous, exception.getMessage());
         }
     }
 
-    private Result mapTable(@Nullable TableMapping previous, boolean wasMember) {
+    private Result mapTable(@Nullable TableMapping previous, boolean wasMember, boolean isNewTable) {
         if (!catalog.getBindings().origins().containsKey(tableId)) {
             InitialBindings.excludeFormerColumns(
                     mirrored.origin,
@@ -112,6 +115,8 @@ final class TableReconciler {
         putBinding(columnIds, Map.of(), null);
         activeBindings = mirrored.listActiveBindings();
         String problem = table.keyProblem() != null ? "it " + table.keyProblem() : followKey(columnIds);
+        String renameProblem = new LostRenames(input, mirrored.catalog, tableId, table).findProblem(previous);
+        problem = renameProblem == null ? problem : renameProblem;
         Map<Integer, String> typeProblems = new HashMap<>();
         for (PublishedColumn column : table.columns()) {
             ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
@@ -202,7 +207,7 @@ final class TableReconciler {
         }
         updateMasks(isLoaded ? ranges : List.of());
         new ColumnGrantUpdater(tableId, input.sourceId(), mirrored.origin.bindings, matcher.getLineage())
-                .updateRoles(catalog);
+                .updateRoles(catalog, isNewTable);
         storeTable(isUnseen
                 || !fills.isEmpty()
                 || (!isLoaded && !mirrored.oldBinding.columns().equals(binding.columns())));

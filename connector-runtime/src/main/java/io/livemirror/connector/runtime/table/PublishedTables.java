@@ -18,6 +18,11 @@ public interface PublishedTables {
         return false;
     }
 
+    /** Returns whether only the database's log shows a rename, so that mappings without OIDs mean that a part of it is lost. */
+    default boolean identifiesTablesByLog() {
+        return false;
+    }
+
     /** Returns the partitions of {@link #tables} that the stream names. */
     default List<PublishedTable> partitions() {
         return List.of();

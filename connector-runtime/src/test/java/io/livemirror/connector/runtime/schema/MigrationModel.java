@@ -12,8 +12,10 @@ import io.livemirror.catalog.SourceOrigin;
 import io.livemirror.catalog.TableBinding;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.TableOrigin;
+import io.livemirror.connector.runtime.session.SourceReload;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.runtime.table.PublishedTables;
 import io.livemirror.connector.runtime.table.TableHierarchy;
 import io.livemirror.connector.runtime.table.TableMember;
 import io.livemirror.core.schema.ColumnSchema;
@@ -153,6 +155,7 @@ final class MigrationModel {
 
         private final Map<Integer, Integer> reloadCounts = new HashMap<>();
         private Map<String, TableMapping> mappings = Map.of();
+        private boolean identifiesTablesByLog;
         private int nextOid = 16384;
 
         Shard(int index) {
@@ -181,6 +184,14 @@ final class MigrationModel {
             editor.putSource(source.withOrigin(
                     source.origin().withExcludedTables(Set.of(BindingRegistry.formatName("public", name)))));
             reconcileShards();
+        }
+
+        /** Runs {@code transaction} in a part of MySQL's log that is lost, and reloads the source. */
+        void runLostMigration(String transaction) {
+            identifiesTablesByLog = true;
+            mappings = new TreeMap<>(mappings);
+            SourceReload.discardOids(mappings);
+            runMigration(transaction);
         }
 
         void reloadTable(String name) {
@@ -223,7 +234,7 @@ final class MigrationModel {
             tables.forEach((name, table) -> published.add(table.describeTable(name)));
             PublicationReconciler.Input input = new PublicationReconciler.Input(
                     sourceId,
-                    new TestTables(published),
+                    identifiesTablesByLog ? new LoggedTables(published) : new TestTables(published),
                     new MemberSizes(Set.of(), Set.of(), 0, 0, Map.of()),
                     mappings,
                     null,
@@ -241,6 +252,13 @@ final class MigrationModel {
                     .forEach((name, result) -> results.put(
                             name, result.mapping().withLoaded(result.mapping().problem() == null)));
             return results;
+        }
+    }
+
+    private record LoggedTables(List<PublishedTable> tables) implements PublishedTables {
+        @Override
+        public boolean identifiesTablesByLog() {
+            return true;
         }
     }
 

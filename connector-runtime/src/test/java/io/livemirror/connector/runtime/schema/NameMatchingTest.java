@@ -284,6 +284,28 @@ class NameMatchingTest {
         assertThat(roleIds).allMatch(id -> canRead.test(id, true) != isActivated);
     }
 
+    @ParameterizedTest
+    @CsvSource({"+t, true", "+u u>t, false"})
+    void grantThatAStagedSwapSuspendsCoversOnlyANewTable(String thirdMigration, boolean isReadable) {
+        MigrationModel mirror = new MigrationModel(3, "+other", 4);
+        CatalogEditor editor = mirror.editor;
+        Shard staged = mirror.shards.get(1);
+        mirror.shards.subList(0, 2).forEach(shard -> shard.runMigration("+t;+copy"));
+        editor.putSource(editor.getCatalog().sources().get(staged.sourceId).withStaged(true));
+        int tableId = mirror.getTableId("t");
+        int columnId = mirror.findColumnId("t", "amount");
+        int roleId = editor.allocateId();
+        List<Grant> grants = List.of(new Grant(Grant.Privilege.SELECT, tableId, List.of(columnId)));
+        editor.putRole(new RoleDefinition(roleId, "reader", false, true, null, Map.of(), grants));
+        staged.runMigration("-t;copy>t");
+        mirror.shards.getLast().runMigration(thirdMigration);
+
+        assertThat(new RoleRights(
+                                editor.getCatalog(), editor.getCatalog().roles().get(roleId))
+                        .canSelectColumn(tableId, columnId))
+                .isEqualTo(isReadable);
+    }
+
     @Test
     void excludedCopyCanReplaceAMirroredTable() {
         model.excludeTable("u");

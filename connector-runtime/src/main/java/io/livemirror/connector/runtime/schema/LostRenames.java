@@ -1,0 +1,140 @@
+package io.livemirror.connector.runtime.schema;
+
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.connector.runtime.schema.PublicationReconciler.Input;
+import io.livemirror.connector.runtime.table.PublishedColumn;
+import io.livemirror.connector.runtime.table.PublishedTable;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Without the log since its last definitions, a database without OIDs is matched by name. This fails each table in which renames and
+ * drops can have put other data under a grant or a view, until RELOAD TABLE confirms the match (journal/bugs/access39-lost-log-hides-renames.md).
+ */
+final class LostRenames {
+    private static final String REMEDY =
+            " in a part of the log that is purged or has diverged; check the grants and views of the table, and run ALTER SOURCE ... RELOAD TABLE to match it by name";
+
+    private final Input input;
+    private final Catalog catalog;
+    private final int tableId;
+    private final PublishedTable table;
+
+    /** {@code table} fills {@code tableId}. */
+    LostRenames(Input input, Catalog catalog, int tableId, PublishedTable table) {
+        this.input = input;
+        this.catalog = catalog;
+        this.tableId = tableId;
+        this.table = table;
+    }
+
+    /** {@code previous} is null unless it has the OID of the table. */
+    @Nullable
+    String findProblem(@Nullable TableMapping previous) {
+        if (previous != null) {
+            return findUnconfirmedProblem(previous);
+        }
+        if (!input.publication().identifiesTablesByLog()
+                || !input.mappings().values().stream().allMatch(TableMapping::hasDiscardedOid)) {
+            return null;
+        }
+        TableMapping namesake = input.mappings().get(table.formatName());
+        String problem = namesake == null ? null : findUnconfirmedProblem(namesake);
+        if (problem == null) {
+            problem = findRenamedTable(namesake);
+        }
+        return problem == null && namesake != null && dependsOnColumnNames()
+                ? findRenamedColumn(namesake.source())
+                : problem;
+    }
+
+    private @Nullable String findUnconfirmedProblem(TableMapping mapping) {
+        String problem = mapping.problem();
+        return problem != null
+                        && problem.endsWith(REMEDY)
+                        && mapping.reloadCount() == input.reloadCounts().applyAsInt(tableId)
+                ? problem
+                : null;
+    }
+
+    /** A table with an unchanged definition can only be another with that definition. */
+    private @Nullable String findRenamedTable(@Nullable TableMapping namesake) {
+        boolean isUnchanged = namesake != null && hasSameColumns(namesake.source());
+        IntPredicate isExposed = GrantRevoker.createExposureTest(catalog, tableId);
+        Set<String> excludedNames = catalog.bindings().getOrigin(tableId).excludedColumnNames();
+        for (Map.Entry<String, TableMapping> entry : input.mappings().entrySet()) {
+            PublishedTable other = entry.getValue().source();
+            int otherId =
+                    TableReplacement.findCurrentId(catalog, entry.getValue().tableId());
+            if (otherId != tableId
+                    && !entry.getKey().equals(table.formatName())
+                    && (isUnchanged
+                            ? hasSameColumns(other)
+                            : 2 * listCommonColumns(other, table).size()
+                                    > other.columns().size())
+                    && (isExposed.test(otherId)
+                            || !excludedNames.containsAll(
+                                    catalog.bindings().getOrigin(otherId).excludedColumnNames()))) {
+                return "it can have been renamed from " + entry.getKey() + REMEDY;
+            }
+        }
+        return null;
+    }
+
+    /** A renamed column keeps its type and position, and leaves its former name missing or out of order. */
+    private @Nullable String findRenamedColumn(PublishedTable former) {
+        List<PublishedColumn> columns = listCommonColumns(table, former);
+        List<PublishedColumn> keptColumns = listCommonColumns(former, table);
+        for (int index = 0; index < columns.size(); index++) {
+            PublishedColumn column = columns.get(index);
+            for (PublishedColumn other : former.columns()) {
+                if (!other.name().equals(column.name())
+                        && other.type().equals(column.type())
+                        && table.keyNames().contains(column.name())
+                                == former.keyNames().contains(other.name())
+                        && (other.equals(keptColumns.get(index)) || !keptColumns.contains(other))) {
+                    return "its column \"%s\" can have been renamed from \"%s\"%s"
+                            .formatted(column.name(), other.name(), REMEDY);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** A policy is a view too. */
+    private boolean dependsOnColumnNames() {
+        return !catalog.bindings().getOrigin(tableId).excludedColumnNames().isEmpty()
+                || catalog.views().values().stream()
+                        .anyMatch(view -> view.referencedRelationIds().contains(tableId))
+                || catalog.roles().values().stream()
+                        .map(RoleDefinition::grants)
+                        .flatMap(List::stream)
+                        .anyMatch(grant -> grant.objectId() == tableId
+                                && !grant.columnIds().isEmpty());
+    }
+
+    private boolean hasSameColumns(PublishedTable other) {
+        List<PublishedColumn> columns = table.columns();
+        return columns.size() == other.columns().size()
+                && IntStream.range(0, columns.size())
+                        .allMatch(index -> columns.get(index)
+                                        .name()
+                                        .equals(other.columns().get(index).name())
+                                && columns.get(index)
+                                        .type()
+                                        .equals(other.columns().get(index).type()));
+    }
+
+    /** Returns the columns of {@code first} whose names {@code second} has. */
+    private static List<PublishedColumn> listCommonColumns(PublishedTable first, PublishedTable second) {
+        return first.columns().stream()
+                .filter(column ->
+                        second.columns().stream().anyMatch(other -> other.name().equals(column.name())))
+                .toList();
+    }
+}
