@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""P327: after a source has given a granted name to an unreadable column or table, a new snapshot opens its values to the grantees.
+
+The Kafka source notices the DDL and fails the table, but its snapshot matches by name. `--control` takes the new snapshot without the DDL.
+"""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
+from cluster import get_micros, require
+from debezium_source import EQUAL, WRONG, Case, Outcome, run_cases
+from pgwire import SqlError
+
+
+def find_leak(case: Case, privilege: str, migration: str, sql: str) -> Outcome:
+    case.start_mirroring()
+    case.cluster.execute(f"CREATE ROLE {case.name}_reader", f"GRANT {privilege} TO {case.name}_reader")
+    if case.has_trigger:
+        case.execute_sql(migration)
+        case.wait_for_watermark(get_micros() + 1_000_000)
+    case.take_new_snapshot()
+    case.wait_for_stream()
+    require(not (error := case.wait_for_watermark(get_micros() + 6_000_000)), f"the source has stopped: {error}")
+    try:
+        rows = case.cluster.execute(f"SET snapshot_sources = '{case.name}'", f"SET ROLE {case.name}_reader", sql).rows
+    except SqlError as error:
+        require(case.has_trigger and error.sqlstate in ("42501", "55000"), f"{sql=}: {error}")
+        return Outcome(EQUAL, str(error))
+    return Outcome(WRONG if ("confidential",) in rows else EQUAL, f"the role reads {rows=}")
+
+
+def check_column_name(case: Case) -> Outcome:
+    case.create_postgres("CREATE TABLE customer (customer_id int PRIMARY KEY, contact text, private_contact text)",
+                         "INSERT INTO customer VALUES (1, 'public', 'confidential')")
+    return find_leak(case, "SELECT (customer_id, contact) ON customer",
+                     "ALTER TABLE customer RENAME contact TO public_contact; ALTER TABLE customer RENAME private_contact TO contact",
+                     "SELECT contact FROM customer")
+
+
+def check_table_name(case: Case) -> Outcome:
+    case.create_postgres("CREATE TABLE price (price_id int PRIMARY KEY, terms text)", "INSERT INTO price VALUES (1, 'public')",
+                         "CREATE TABLE private_price (price_id int PRIMARY KEY, terms text)", "INSERT INTO private_price VALUES (1, 'confidential')")
+    return find_leak(case, "SELECT ON price", "ALTER TABLE price RENAME TO former_price; ALTER TABLE private_price RENAME TO price",
+                     "SELECT terms FROM price")
+
+
+run_cases("new_snapshot_keeps_grants_of_reused_names", [check_column_name, check_table_name])
