@@ -19,7 +19,6 @@ Skipping indexes, as a recovery from a checkpoint does, would need an atomic rew
 A node of 0.5.0 would compute terms without the offset, and it can become a member later, so upgrading only the survivor does not suffice.
 The recovery now raises the feature level in the catalog version that removes the lost nodes. If another node still has an earlier release, it refuses and names that node.
 
-It refuses only if the unreachable members can have saved entries without the survivors. One lost node beside one restarted node, the likely failure of a rolling upgrade,
-is recovered as before. That leaves the bug only if the restarted node also has an old copy of its disk, and the lost one returns.
+It refuses whenever an unreachable member can have a longer log, [also beside one restarted node](save21-old-disk-in-upgrade.md).
 
-**Tests.** `OperatorRecoveryTest.recoveryFromAShorterLogWaitsForTheUpgradeOfTheSurvivors` and `lossOfOneNodeBesideARestartIsRecoveredDuringAnUpgrade`.
+**Test.** `OperatorRecoveryTest.recoveryFromAShorterLogWaitsForTheUpgradeOfTheSurvivors`.

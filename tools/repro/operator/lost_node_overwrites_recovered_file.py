@@ -8,30 +8,15 @@ unconditional, so the later one wins, and the rows of a committed checkpoint are
 Both sides use one index if the leader has missed one heartbeat before the others' election. --control never ends the partition.
 """
 
-import shutil
-import signal
+from partition_recovery import check_recovered_rows, recover_behind_partition
 
-from partition_recovery import recover_behind_partition
-
-from cluster import require, run_main
-from fault_cluster import create_fault_cluster, log_event
+from cluster import run_main
+from fault_cluster import create_fault_cluster
 
 
 def main() -> tuple[bool, str]:
     with create_fault_cluster() as cluster:
-        node_id, reused_names = recover_behind_partition(cluster, heartbeat_count=1)
-        # Without its cached copy, as after an eviction or on a replacement node, the replica reads the stored file.
-        cluster.kill_nodes(node_id, signal_number=signal.SIGTERM)
-        shutil.rmtree(cluster.directory / f"node-{node_id}" / "object-cache")
-        cluster.start_nodes(node_id)
-        cluster.wait_for_sql(node_id)
-        log_event(cluster.describe_sources(node_id))
-        try:
-            cluster.require_exact_result(node_id)
-        except AssertionError as error:
-            require(reused_names, str(error))
-            return False, f"a lost node has replaced objects of the recovered source, {sorted(reused_names)}: {error}"
-        return True, f"all saved rows are readable; reused_names={sorted(reused_names)}"
+        return check_recovered_rows(cluster, *recover_behind_partition(cluster, heartbeat_count=1))
 
 
 run_main("lost_node_overwrites_recovered_file", main)

@@ -187,13 +187,14 @@ record RecoveryPlan(
 
     /**
      * Returns whether only feature level 4 keeps the recovered rows safe: from the {@linkplain UploadTerms uploads} of an unreachable member
-     * with a longer log, or from the connector of a {@linkplain SourceDefinition#reopened reopened} source.
+     * with a longer log, or from the connector of a {@linkplain SourceDefinition#reopened reopened} source. Unless {@code hasCurrentDisks},
+     * a restarted member can have lost entries that it had saved with the unreachable one.
      */
-    boolean needsLevel4() {
+    boolean needsLevel4(boolean hasCurrentDisks) {
         MemberReport longest = findLongestLog(reports);
         return (checkpoint == null
                         && longest != null
-                        && mayBeIncomplete(longest)
+                        && (!hasCurrentDisks || mayBeIncomplete(longest))
                         && !listNeededNodeIds().isEmpty())
                 || (source.origin() != null && losesFinish());
     }

@@ -1,6 +1,7 @@
 package io.livemirror.server.cli;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -120,6 +121,11 @@ final class AdminCommand {
                             description =
                                     "Also discards each log whose checkpoint the object store has lost, and continues from an older checkpoint.")
                     boolean isFromCheckpoint,
+            @Option(
+                            names = "--current-disks",
+                            description =
+                                    "Declares that no reachable node has restarted on an old copy of its disk. Only a recovery during an upgrade asks for it.")
+                    boolean hasCurrentDisks,
             @Parameters(
                             paramLabel = "SOURCE",
                             arity = "0..*",
@@ -128,17 +134,20 @@ final class AdminCommand {
                     @Nullable
                     List<String> sourceNames)
             throws IOException, InterruptedException {
-        target.printAction(
-                "recover",
-                Map.of(
-                        "source_names",
-                        Objects.requireNonNullElse(sourceNames, List.of()),
-                        "lost_node_ids",
-                        Objects.requireNonNullElse(lostNodeIds, List.of()),
-                        "dry_run",
-                        isDryRun,
-                        "from_checkpoint",
-                        isFromCheckpoint));
+        Map<String, Object> request = new HashMap<>(Map.of(
+                "source_names",
+                Objects.requireNonNullElse(sourceNames, List.of()),
+                "lost_node_ids",
+                Objects.requireNonNullElse(lostNodeIds, List.of()),
+                "dry_run",
+                isDryRun,
+                "from_checkpoint",
+                isFromCheckpoint));
+        if (hasCurrentDisks) {
+            // A node of release 0.5.0 rejects this field.
+            request.put("current_disks", true);
+        }
+        target.printAction("recover", request);
     }
 
     @Command(

@@ -62,7 +62,7 @@ class OperatorRecoveryTest {
         assertThatThrownBy(() -> operator.runCommand(RecoveryRequest.ALL_SOURCES))
                 .hasMessageEndingWith("--lost-nodes 1");
         // The checkers tolerate no loss here, although the command cannot rule one out.
-        assertThat(operator.runCommand(new RecoveryRequest(List.of(), List.of(1), false, false)))
+        assertThat(operator.runCommand(new RecoveryRequest(List.of(), List.of(1), false, false, false)))
                 .singleElement()
                 .asString()
                 .contains("from the log of node 3");
@@ -147,7 +147,12 @@ class OperatorRecoveryTest {
         turnover.loseNode(cluster.getNode(1));
         turnover.loseNode(cluster.getNode(2));
         assertThatThrownBy(() -> operator.recoverSources(1, 2))
+                .hasMessageContaining("nodes [3] run an earlier release")
+                .hasMessageNotContaining("--current-disks");
+        operator.hasCurrentDisks = true;
+        assertThatThrownBy(() -> operator.recoverSources(1, 2))
                 .hasMessageContaining("nodes [3] run an earlier release");
+        operator.hasCurrentDisks = false;
 
         cluster.updateCatalog(editor -> editor.registerFeatures(3, FeatureRange.SUPPORTED));
         assertThat(operator.recoverSources(1, 2)).singleElement().asString().contains("from the log of node 3");
@@ -162,16 +167,26 @@ class OperatorRecoveryTest {
         cluster.checkConvergence();
     }
 
-    @Test
-    void lossOfOneNodeBesideARestartIsRecoveredDuringAnUpgrade() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossOfOneNodeBesideARestartNeedsTheUpgradeOrCurrentDisks(boolean hasCurrentDisks) {
         registerEarlierRelease();
         cluster.getNode(2).kill();
         new NodeTurnover(cluster).loseNode(cluster.getNode(1));
         cluster.getNode(2).start();
         scheduler.runFor(3 * Scheduler.SECOND);
 
+        assertThatThrownBy(() -> operator.recoverSources(1))
+                .hasMessageContainingAll("nodes [2, 3] run an earlier release", "--current-disks");
+
+        operator.hasCurrentDisks = hasCurrentDisks;
+        if (!hasCurrentDisks) {
+            cluster.updateCatalog(editor -> editor.registerFeatures(2, FeatureRange.SUPPORTED));
+            cluster.updateCatalog(editor -> editor.registerFeatures(3, FeatureRange.SUPPORTED));
+        }
         assertThat(operator.recoverSources(1)).hasSize(1);
         assertThat(sender.isSaving()).isTrue();
+        assertThat(cluster.getCatalog().features().hasLevel4()).isEqualTo(!hasCurrentDisks);
     }
 
     private void registerEarlierRelease() {

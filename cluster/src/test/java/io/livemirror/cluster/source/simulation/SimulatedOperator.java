@@ -22,6 +22,9 @@ final class SimulatedOperator implements RecoveryMembers {
     /** The sources that {@link #recoverSources} considers, or none for all. */
     List<String> sourceNames = List.of();
 
+    /** The option {@code --current-disks}. */
+    boolean hasCurrentDisks;
+
     /** Runs before each fence and each order, which take time on a real network. */
     Runnable beforeFence = () -> {};
 
@@ -39,7 +42,8 @@ final class SimulatedOperator implements RecoveryMembers {
     }
 
     List<String> recoverSources(List<Integer> lostNodeIds, boolean isFromCheckpoint) {
-        List<String> outcomes = runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, true));
+        List<String> outcomes =
+                runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, true, hasCurrentDisks));
         List<Integer> losingSourceIds = cluster.getCatalog().sources().keySet().stream()
                 .filter(sourceId -> outcomes.stream()
                         .anyMatch(line -> line.contains("\"shard_%d\"".formatted(sourceId))
@@ -51,7 +55,7 @@ final class SimulatedOperator implements RecoveryMembers {
                 .toList();
         losingSenders.forEach(this::acceptLoss);
         try {
-            return runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, false));
+            return runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, false, hasCurrentDisks));
         } finally {
             cluster.scheduler.runFor(Scheduler.SECOND);
             losingSenders.forEach(SimulatedSender::reconnect);
