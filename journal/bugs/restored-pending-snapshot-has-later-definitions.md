@@ -6,5 +6,5 @@
 - **Fix.** The backup compares the definitions of the timestamp with its catalog, and embeds the difference as that of one DDL statement. If a late source's rows
   would not fit it, the snapshot has failed in the backup's catalog. So has one that was dropped or failed meanwhile, because its objects may be gone.
 - **Rejected.** Copying `definitions`: the restored sources can be before the timestamp again, and would send rows for a table that was dropped since.
-- **Limit.** A backup by release 0.5.0 has no record of such DDL. Failing all its pending snapshots would also lose the right ones.
+- **Limit.** A backup by release 0.5.0 has no record of such DDL: see [SAVE22](save22-pending-snapshot-in-earlier-backup.md).
 - **Tests.** `SnapshotDefinitionTest.laterDefinitionsDoNotApplyAfterARestore`, `PendingSnapshotBackupTest`, `operator/restored_pending_snapshot_has_later_view.py`.

@@ -3,13 +3,15 @@
 
 A late source keeps the snapshot pending, while a view is replaced and a backup is made. The original cluster then gives the snapshot
 the former view, and the restored one the later view. A `failed` snapshot passes. --control replaces the view after the backup.
+With --earlier-backup, the original cluster runs release 0.5.0, which gives the snapshot the later view itself.
 """
 
+import sys
 import time
 
-from procedures import IS_CONTROL, erase_cluster, run_backup, run_restore
+from procedures import IS_CONTROL, erase_cluster, get_earlier_launcher, run_backup, run_restore
 
-from cluster import get_micros, require, run_main, wait_until
+from cluster import LAUNCHER, get_micros, require, run_main, wait_until
 from fault_cluster import CREATE_ITEM, FaultCluster, create_fault_cluster
 from pgwire import Row, format_timestamp
 
@@ -32,6 +34,8 @@ def read_snapshot(cluster: FaultCluster) -> list[Row] | None:
 def main() -> tuple[bool, str]:
     with create_fault_cluster() as cluster:
         cluster.memory, cluster.extra_config = "1g", ["checkpoint_interval_seconds = 1"]
+        if "--earlier-backup" in sys.argv:
+            cluster.launcher = get_earlier_launcher("LIVEMIRROR_0_5_0")
         cluster.start_nodes(1)
         cluster.wait_for_sql(1)
         cluster.execute_sql(1, CREATE_ITEM, "CREATE VIEW open_item AS SELECT count(*) FROM item WHERE id < 10")
@@ -46,11 +50,12 @@ def main() -> tuple[bool, str]:
             cluster.execute_sql(1, REPLACE_VIEW)
         source.start_stream(0)
         original_rows = read_snapshot(cluster)
-        require(original_rows == EXPECTED_ROWS, f"the original cluster answers {original_rows=}")
+        require(original_rows == EXPECTED_ROWS or "--earlier-backup" in sys.argv, f"the original cluster answers {original_rows=}")
         source.stop_stream()
         source.ingest.kill()
 
         erase_cluster(cluster)
+        cluster.launcher = LAUNCHER
         require(run_restore(cluster)[0] == 0, "the restore failed")
         cluster.start_nodes(1)
         cluster.wait_until_ready(1)

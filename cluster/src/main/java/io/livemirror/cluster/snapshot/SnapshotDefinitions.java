@@ -1,5 +1,7 @@
 package io.livemirror.cluster.snapshot;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
@@ -38,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * late source's rows would not fit that. All methods block.
  */
 public record SnapshotDefinitions(SnapshotObjects objects) {
+    private static final String BACKUP_MARKER = "format_version=1";
+
     /** {@code tables} and {@code views} are the relations of {@code before} that {@code after} has changed or dropped. */
     private record Difference(
             Catalog before,
@@ -182,6 +186,7 @@ public record SnapshotDefinitions(SnapshotObjects objects) {
                     editor.putSnapshot(snapshot.withFailure(change + " while it was pending in the restored backup"));
                 } else {
                     contentsByKey.putAll(difference.encodeObjects(snapshot, 0));
+                    contentsByKey.put(formatBackupMarkerKey(snapshot), BACKUP_MARKER.getBytes(UTF_8));
                 }
             } catch (NoSuchFileException | UnreadableFileException e) {
                 editor.putSnapshot(
@@ -194,9 +199,15 @@ public record SnapshotDefinitions(SnapshotObjects objects) {
             NamedSnapshot current = NamedSnapshot.findById(newest, snapshot.id());
             if (current == null || current.state() == NamedSnapshot.State.FAILED) {
                 editor.putSnapshot(snapshot.withFailure("it was dropped or had failed during the restored backup"));
+                contentsByKey.remove(formatBackupMarkerKey(snapshot));
             }
         }
         return contentsByKey;
+    }
+
+    /** A backup has this object if it has the DDL since the timestamp of {@code snapshot}. Release 0.5.0 stored neither. */
+    public static String formatBackupMarkerKey(NamedSnapshot snapshot) {
+        return SnapshotObjects.PREFIX + snapshot.id() + "/backup";
     }
 
     boolean hasDefinitions(NamedSnapshot snapshot) throws IOException {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** What a backup has of a pending snapshot whose timestamp every source has passed, so that its definitions are stored. */
 class PendingSnapshotBackupTest {
     private static final NamedSnapshot SNAPSHOT = new NamedSnapshot(7, "s", 0, NamedSnapshot.State.PENDING, 0, null);
+    private static final String MARKER_KEY = "snapshots/7/backup";
     private static final int TABLE_ID = 100;
     private static final int VIEW_ID = 101;
 
@@ -47,14 +48,14 @@ class PendingSnapshotBackupTest {
 
     @Test
     void replacedViewIsIncluded() throws IOException {
-        assertThat(prepareBackup(new CatalogEditor(catalogs.getCatalog()))).isEmpty();
+        assertThat(prepareBackup(new CatalogEditor(catalogs.getCatalog()))).containsOnlyKeys(MARKER_KEY);
         catalogs.update(editor -> editor.putView(createView("SELECT 2")));
         CatalogEditor backup = new CatalogEditor(catalogs.getCatalog());
 
         Map<String, byte[]> formerObjects = prepareBackup(backup);
 
         String key = "snapshots/7/former-000000000000";
-        assertThat(formerObjects).containsOnlyKeys(key);
+        assertThat(formerObjects).containsOnlyKeys(key, MARKER_KEY);
         assertThat(CatalogStore.decodeCatalog(formerObjects.get(key), key)
                         .views()
                         .values())

@@ -14,6 +14,7 @@ import io.livemirror.cluster.backup.BackupManifest;
 import io.livemirror.cluster.recovery.StoredSnapshots;
 import io.livemirror.cluster.retention.Holds;
 import io.livemirror.cluster.retention.SnapshotObjects;
+import io.livemirror.cluster.snapshot.SnapshotDefinitions;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -22,18 +23,24 @@ import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.storage.object.DroppedSources;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the object store of an independent cluster from a backup. The catalog is written last. */
 public record BackupRestorer(BackupStore backups, ObjectStore target) {
     private static final String MARKER_PREFIX = "restored/from-";
+
+    /** A backup reads its catalog at most this long after its start and its newest checkpoint. By default it waits 2 minutes. */
+    private static final long MAX_CATALOG_DELAY_MICROS = TimeUnit.HOURS.toMicros(1);
 
     /** The key prefixes of all that a restore writes before the catalog. */
     private static final List<String> RESTORED_PREFIXES = Stream.concat(
@@ -53,7 +60,8 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         String name = new BackupChooser(backups).chooseBackup(requestedName);
         StoredBackup backup = backups.readManifest(name);
         BackupManifest manifest = backup.manifest();
-        Catalog catalog = createIndependentCatalog(CatalogStore.decodeCatalog(manifest.catalog(), name), manifest);
+        Catalog catalog =
+                createIndependentCatalog(CatalogStore.decodeCatalog(manifest.catalog(), name), manifest, name);
         Set<String> presentKeys = claimTarget(name);
         List<String> keys = manifest.listKeys();
         List<String> missingKeys =
@@ -140,7 +148,7 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
     }
 
     /** Its versions continue the original's, which the checkpoints refer to. */
-    private static Catalog createIndependentCatalog(Catalog original, BackupManifest manifest) {
+    private static Catalog createIndependentCatalog(Catalog original, BackupManifest manifest, String name) {
         CatalogEditor editor = new CatalogEditor(original);
         for (NamedSnapshot snapshot : original.snapshots()) {
             String key = SnapshotObjects.formatDefinitionsKey(snapshot.id());
@@ -148,6 +156,10 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
                     && !manifest.smallObjects().containsKey(key)
                     && !manifest.snapshotKeys().contains(key)) {
                 editor.putSnapshot(snapshot.withFailure("it became ready after the start of the restored backup"));
+            } else if (mayLackDefinitions(snapshot, manifest, name)) {
+                editor.putSnapshot(snapshot.withFailure(
+                        "it was pending in the restored backup, and release 0.5.0 did not record the DDL since its timestamp."
+                                + " If there was none, `livemirror restore` of that release keeps the snapshot"));
             } else if (snapshot.damage() != null) {
                 editor.putSnapshot(snapshot.withDamage(null));
             }
@@ -164,6 +176,20 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
                 .forEach(source ->
                         editor.putSource(source.withPlacement(source.placement().withInitialNodeIds(List.of()))));
         return editor.build();
+    }
+
+    /** Returns whether the catalog of backup {@code name} can have unrecorded DDL that followed the timestamp of {@code snapshot}. */
+    private static boolean mayLackDefinitions(NamedSnapshot snapshot, BackupManifest manifest, String name) {
+        if (snapshot.state() != NamedSnapshot.State.PENDING
+                || manifest.smallObjects().containsKey(SnapshotDefinitions.formatBackupMarkerKey(snapshot))) {
+            return false;
+        }
+        long backupMicros = manifest.sources().stream()
+                .map(cut -> SourceEntryCodec.decodeSnapshot(cut.snapshot()).state())
+                .filter(state -> !state.finished())
+                .mapToLong(state -> state.progress().watermarkMicros())
+                .reduce(ChronoUnit.MICROS.between(Instant.EPOCH, BackupStore.parseStartTime(name)), Math::max);
+        return snapshot.timestampMicros() <= backupMicros + MAX_CATALOG_DELAY_MICROS;
     }
 
     private static String describeNextStep(SourceDefinition source, BackupManifest.SourceCut cut) {

@@ -123,10 +123,13 @@ public record BackupStore(ObjectStore store) {
     /** Returns the time that names a backup which begins at {@code now}. It follows all others also if a clock was ahead. */
     Instant chooseStartTime(Instant now) throws IOException {
         List<String> names = listNames();
-        Instant earliest = names.isEmpty()
-                ? now
-                : NAME_FORMAT.parse(names.getLast(), Instant::from).plusMillis(1);
+        Instant earliest =
+                names.isEmpty() ? now : parseStartTime(names.getLast()).plusMillis(1);
         return earliest.isAfter(now) ? earliest : now;
+    }
+
+    static Instant parseStartTime(String name) {
+        return NAME_FORMAT.parse(name, Instant::from);
     }
 
     StoredBackup readManifest(String name) throws IOException {

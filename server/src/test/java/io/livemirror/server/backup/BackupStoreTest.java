@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.CatalogStore;
+import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.catalog.Workspaces;
 import io.livemirror.cluster.backup.BackupManifest;
+import io.livemirror.cluster.snapshot.SnapshotDefinitions;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceSnapshot;
 import io.livemirror.core.file.ObjectEnvelope;
@@ -31,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups and restores of a cluster whose one source has one object. */
@@ -74,6 +77,32 @@ class BackupStoreTest {
                         .comments()
                         .equals(List.of(comment)))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-10, false, FAILED", "100, false, FAILED", "7200, false, PENDING", "-10, true, PENDING"})
+    void pendingSnapshotFailsIfItsBackupCanHaveUnrecordedDdl(
+            long offsetSeconds, boolean hasMarker, NamedSnapshot.State expectedState) throws Exception {
+        long timestampMicros = START_TIME.plusSeconds(offsetSeconds).toEpochMilli() * 1000;
+        NamedSnapshot snapshot = new NamedSnapshot(7, "s", timestampMicros, NamedSnapshot.State.PENDING, 0, null);
+        CatalogEditor editor = new CatalogEditor(Catalog.createInitial("cluster"));
+        editor.registerFeatures(1, new FeatureRange(3, 3));
+        editor.putSnapshot(snapshot);
+        Map<String, byte[]> smallObjects =
+                hasMarker ? Map.of(SnapshotDefinitions.formatBackupMarkerKey(snapshot), new byte[1]) : Map.of();
+        BackupManifest manifest =
+                new BackupManifest("cluster", CatalogStore.encodeCatalog(editor.build()), 0, List.of(), smallObjects);
+        new BackupUpload(backups, manifest, backups::readChunk).uploadBackup(START_TIME);
+
+        MemoryObjectStore target = new MemoryObjectStore();
+        new BackupRestorer(backups, target).restoreBackup(null);
+
+        assertThat(new CatalogStore(target)
+                        .findNewestCatalog()
+                        .snapshots()
+                        .getFirst()
+                        .state())
+                .isEqualTo(expectedState);
     }
 
     @Test
