@@ -12,10 +12,11 @@ import java.util.List;
 public record ReplacedCatalogs(ObjectStore objectStore) {
     private static final String KEY_PREFIX = "put-back/catalog-";
 
-    /** Saves {@code stored} if {@code known}, which replaces it, references objects. */
+    /** Saves {@code stored} if {@code known}, which replaces it, references objects or has discarded a URL of it. */
     void saveCatalog(Catalog stored, Catalog known) throws IOException {
         if (!known.getWorkspaces().listFileKeys().isEmpty()
-                || !known.snapshots().isEmpty()) {
+                || !known.snapshots().isEmpty()
+                || !StoredUrls.listSaltKeys(known).containsAll(StoredUrls.listSaltKeys(stored))) {
             objectStore.putIfAbsent(
                     KEY_PREFIX + "%012d".formatted(stored.version()),
                     MemorySegment.ofArray(CatalogStore.encodeCatalog(stored)));

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.CatalogStore;
 import io.livemirror.catalog.LabelMap;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceOrigin;
+import io.livemirror.catalog.StoredUrls;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.TableFile;
 import io.livemirror.catalog.Workspaces;
@@ -13,6 +16,7 @@ import io.livemirror.catalog.WritableTable;
 import io.livemirror.cluster.recovery.PutBackRecovery;
 import io.livemirror.cluster.retention.DeletionGuard;
 import io.livemirror.cluster.retention.ObjectRoots;
+import io.livemirror.connector.spi.UrlCipher;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
@@ -25,6 +29,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.CloseHelper;
@@ -273,6 +278,33 @@ class PutBackTest {
                             .map(file -> file.withRenamedLabels(labelMap))
                             .toList()));
         });
+    }
+
+    @Test
+    void discardedUrlsOfTheCopyAreErased() throws IOException {
+        client.queryRows("DROP TABLE t");
+        UrlCipher cipher = new UrlCipher(objects, () -> List.of(new byte[32]));
+        Map<String, SourceDefinition> sources = new HashMap<>();
+        for (String name : List.of("dropped", "moved", "kept")) {
+            SourceOrigin origin = new SourceOrigin("other", cipher.encryptUrl(name), Map.of(), Map.of(), null, 0);
+            server.catalogService.update(editor -> sources.put(name, editor.createSource(name, true, origin)));
+            objects.put("other/" + sources.get(name).id() + "/1", MemorySegment.ofArray(new byte[1]));
+        }
+        copyStore();
+        server.catalogService.update(editor -> {
+            editor.removeObject(sources.get("dropped").id());
+            SourceDefinition moved = sources.get("moved");
+            editor.putSource(moved.withOrigin(moved.origin().withConnectionUrl(cipher.encryptUrl("new"))));
+        });
+
+        putBackCopy();
+
+        assertThat(copy.list("secrets/"))
+                .containsExactly(
+                        StoredUrls.getSaltKey(sources.get("kept").origin().connectionUrl()));
+        assertThat(copy.list("other/"))
+                .hasSize(2)
+                .doesNotContain("other/" + sources.get("dropped").id() + "/1");
     }
 
     private static String parseRecoveredName(String reportLine) {

@@ -5,6 +5,7 @@ import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.CatalogStore;
 import io.livemirror.catalog.NamedSnapshot;
+import io.livemirror.catalog.StoredUrls;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.retention.ObjectRoot;
 import io.livemirror.cluster.retention.ObjectRoots;
@@ -158,7 +159,7 @@ public final class BackupService implements AutoCloseable {
                 embeddedObjects == null ? new byte[0] : encodedCatalog,
                 backup.selection.computeCutMicros(catalog),
                 backup.selection.listSourceCuts(),
-                readSmallObjects(embeddedObjects == null ? Map.of() : embeddedObjects, pendingObjects),
+                readSmallObjects(catalog, embeddedObjects == null ? Map.of() : embeddedObjects, pendingObjects),
                 embeddedObjects == null ? List.copyOf(snapshots.keys()) : List.of());
         if (!catalogs.refresh().sources().equals(catalog.sources())) {
             return new BackupProgress(null, "the sources keep changing");
@@ -271,11 +272,17 @@ public final class BackupService implements AutoCloseable {
     }
 
     private Map<String, byte[]> readSmallObjects(
-            Map<String, byte[]> snapshotObjects, Map<String, byte[]> pendingObjects) throws IOException {
+            Catalog catalog, Map<String, byte[]> snapshotObjects, Map<String, byte[]> pendingObjects)
+            throws IOException {
         Map<String, byte[]> objects = new TreeMap<>(snapshotObjects);
         objects.putAll(pendingObjects);
+        Set<String> saltKeys = StoredUrls.listSaltKeys(catalog);
         for (String prefix : BackupManifest.CONNECTOR_PREFIXES) {
             for (String key : objectStore.list(prefix)) {
+                // A restored cluster would never delete the salt of a discarded URL.
+                if (prefix.equals(StoredUrls.SALT_KEY_PREFIX) && !saltKeys.contains(key)) {
+                    continue;
+                }
                 try {
                     objects.put(key, objectStore.get(key));
                 } catch (NoSuchFileException e) {

@@ -5,6 +5,9 @@ import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.ReplacedCatalogs;
+import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.SourceOrigin;
+import io.livemirror.catalog.StoredUrls;
 import io.livemirror.catalog.TableFile;
 import io.livemirror.cluster.retention.ObjectRoots;
 import io.livemirror.cluster.retention.SnapshotObjects;
@@ -21,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +48,9 @@ public record PutBackRecovery(CatalogService catalogs, ObjectRoots roots) {
             return;
         }
         List<String> lines = new ArrayList<>();
+        Catalog reconciled;
         try {
-            catalogs.update(editor -> {
+            reconciled = catalogs.update(editor -> {
                 try {
                     lines.clear();
                     reconcileVersion(editor, keys, lines);
@@ -58,7 +63,30 @@ public record PutBackRecovery(CatalogService catalogs, ObjectRoots roots) {
         }
         lines.forEach(line -> LOGGER.warn("object_store was put back, so {}", line));
         for (String key : keys) {
+            deleteDiscardedUrls(key, reconciled);
             getObjectStore().delete(key);
+        }
+    }
+
+    /** Repeats the cleanup of the sources of the replaced catalog {@code key} that have since been dropped, or given another URL. */
+    private void deleteDiscardedUrls(String key, Catalog current) throws IOException {
+        Catalog replaced;
+        try {
+            replaced = new ReplacedCatalogs(getObjectStore()).readCatalog(key);
+        } catch (NoSuchFileException | LivemirrorException _) {
+            // Another node has finished, or selectCopy has logged the damage.
+            return;
+        }
+        Set<String> discardedKeys = new TreeSet<>(StoredUrls.listSaltKeys(replaced));
+        discardedKeys.removeAll(StoredUrls.listSaltKeys(current));
+        for (SourceDefinition source : replaced.sources().values()) {
+            SourceOrigin origin = source.origin();
+            if (origin != null && !current.sources().containsKey(source.id())) {
+                discardedKeys.addAll(getObjectStore().list(origin.connectorName() + "/" + source.id() + "/"));
+            }
+        }
+        for (String discardedKey : discardedKeys) {
+            getObjectStore().delete(discardedKey);
         }
     }
 

@@ -1,5 +1,8 @@
 package io.livemirror.connector.spi;
 
+import static io.livemirror.catalog.StoredUrls.FORMAT_PREFIX;
+import static io.livemirror.catalog.StoredUrls.getSaltKey;
+
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.SourceDefinition;
@@ -29,7 +32,6 @@ import org.slf4j.LoggerFactory;
  * ciphertext unreadable, also those in logs and checkpoints.
  */
 public final class UrlCipher {
-    private static final String FORMAT_PREFIX = "aes-gcm-1:";
     private static final int KEY_BYTES = 32;
     /** A key encrypts only one text, so the nonce can be constant. */
     private static final GCMParameterSpec PARAMETERS = new GCMParameterSpec(128, new byte[12]);
@@ -157,10 +159,6 @@ public final class UrlCipher {
 
     private static String getHeader(String storedUrl) {
         return storedUrl.substring(0, storedUrl.lastIndexOf(':') + 1);
-    }
-
-    private static String getSaltKey(String storedUrl) {
-        return "secrets/" + storedUrl.substring(FORMAT_PREFIX.length(), storedUrl.lastIndexOf(':'));
     }
 
     private static LivemirrorException createUnreadable(String cause) {
