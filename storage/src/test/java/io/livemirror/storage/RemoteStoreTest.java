@@ -72,7 +72,7 @@ class RemoteStoreTest extends ReplicaPairTest {
     }
 
     @Test
-    void pinnedTimestampAndBackupHoldEachKeepACheckpoint() throws IOException {
+    void pinnedTimestampKeepsACheckpoint() throws IOException {
         pair.uploader.pinnedTimestamps = new long[] {loadTable()};
         String name = pair.objectStore.listKeys(".checkpoint").getFirst().substring("sources/7/".length());
         List<String> keys = pair.uploader.engine.describeCheckpoint(7, name).keys();

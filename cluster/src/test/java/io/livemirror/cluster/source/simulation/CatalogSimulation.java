@@ -64,10 +64,11 @@ final class CatalogSimulation {
         nodeCount = DATA_NODE_COUNT + scheduler.random.nextInt(3);
     }
 
-    static Summary runSeed(long seed) throws IOException {
+    /** With {@code replacesNode}, the run ends with the replacement of a paused node, which few seeds reach by chance. */
+    static Summary runSeed(long seed, boolean replacesNode) throws IOException {
         CatalogSimulation simulation = new CatalogSimulation(seed);
         try {
-            return simulation.runPhases();
+            return simulation.runPhases(replacesNode);
         } finally {
             simulation.listProcesses().forEach(process -> process.threads.killProcess());
         }
@@ -89,7 +90,7 @@ final class CatalogSimulation {
                 : "node";
     }
 
-    private Summary runPhases() throws IOException {
+    private Summary runPhases(boolean replacesNode) throws IOException {
         for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
             startEmptyNode(nodeId);
         }
@@ -111,6 +112,11 @@ final class CatalogSimulation {
             injectFaults(true);
             waitForConvergence();
         }
+        if (replacesNode) {
+            replaceNode();
+            scheduler.runFor(20 * SECOND);
+            waitForConvergence();
+        }
         long takeoverCount = listProcesses().stream()
                 .filter(process -> process.node.peerPort() >= nodeCount)
                 .count();
@@ -128,17 +134,21 @@ final class CatalogSimulation {
                 case 5 -> restartNodes();
                 case 6, 7 -> {
                     if (replacesDisks) {
-                        changeProcess("gets a replacement", process -> {
-                            process.portState = drawPortState();
-                            process.threads.pauseProcess();
-                            startEmptyNode(process.node.id());
-                        });
+                        replaceNode();
                     }
                 }
                 default -> runStatement(this::executeRandomDdl);
             }
             scheduler.runFor(scheduler.random.nextLong(scheduler.drawChance(0.3) ? SECOND / 10 : 3 * SECOND));
         }
+    }
+
+    private void replaceNode() {
+        changeProcess("gets a replacement", process -> {
+            process.portState = drawPortState();
+            process.threads.pauseProcess();
+            startEmptyNode(process.node.id());
+        });
     }
 
     private void putBackStore() throws IOException {

@@ -15,38 +15,42 @@ class CatalogSimulationTest {
     void randomFaultsViolateNoInvariant() throws InterruptedException {
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         long seedCount = Long.getLong("simulation.seedCount", 100);
+        List<Summary> summaries = runSeeds(firstSeed, seedCount, false);
+        assertThat(summaries.stream().mapToLong(Summary::conflictCount).sum()).isGreaterThanOrEqualTo(seedCount / 20);
+        assertThat(summaries.stream().mapToLong(Summary::confirmationCount).sum())
+                .isGreaterThanOrEqualTo(seedCount - 1);
+    }
+
+    @Test
+    void replacementsOfPausedNodesViolateNoInvariant() throws InterruptedException {
+        long seedCount = Long.getLong("simulation.seedCount", 100) * 3 / 10;
+        List<Summary> summaries = runSeeds(Long.getLong("simulation.firstSeed", 0), seedCount, true);
+        assertThat(summaries.stream().mapToLong(Summary::takeoverCount).sum()).isGreaterThanOrEqualTo(seedCount / 3);
+    }
+
+    @Test
+    void seedReproducesARun() throws Exception {
+        assertThat(runSeed(5, false)).isEqualTo(runSeed(5, false));
+    }
+
+    private static List<Summary> runSeeds(long firstSeed, long seedCount, boolean replacesNode)
+            throws InterruptedException {
         List<Summary> summaries = new ArrayList<>();
         List<String> failures = new ArrayList<>();
-        // Only about one seed in 16 has a takeover, so further seeds run until enough have been checked.
-        for (long seed = firstSeed;
-                seed < firstSeed + seedCount
-                        || (seed < firstSeed + 3 * seedCount
-                                && summaries.stream()
-                                                .mapToLong(Summary::takeoverCount)
-                                                .sum()
-                                        < seedCount / 20);
-                seed++) {
+        for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
             try {
-                summaries.add(runSeed(seed));
+                summaries.add(runSeed(seed, replacesNode));
             } catch (ExecutionException e) {
                 failures.add("seed=%d %s".formatted(seed, e.getCause()));
             }
         }
         assertThat(failures).isEmpty();
-        assertThat(summaries.stream().mapToLong(Summary::conflictCount).sum()).isGreaterThanOrEqualTo(seedCount / 20);
-        assertThat(summaries.stream().mapToLong(Summary::takeoverCount).sum()).isGreaterThanOrEqualTo(seedCount / 20);
-        assertThat(summaries.stream().mapToLong(Summary::confirmationCount).sum())
-                .isGreaterThanOrEqualTo(summaries.size() - 1);
-    }
-
-    @Test
-    void seedReproducesARun() throws Exception {
-        assertThat(runSeed(5)).isEqualTo(runSeed(5));
+        return summaries;
     }
 
     /** A switch between virtual threads needs no system call. */
-    private static Summary runSeed(long seed) throws ExecutionException, InterruptedException {
-        FutureTask<Summary> run = new FutureTask<>(() -> CatalogSimulation.runSeed(seed));
+    private static Summary runSeed(long seed, boolean replacesNode) throws ExecutionException, InterruptedException {
+        FutureTask<Summary> run = new FutureTask<>(() -> CatalogSimulation.runSeed(seed, replacesNode));
         Thread.startVirtualThread(run);
         return run.get();
     }

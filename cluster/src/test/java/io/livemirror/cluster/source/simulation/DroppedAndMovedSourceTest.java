@@ -3,8 +3,10 @@ package io.livemirror.cluster.source.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.cluster.retention.Holds;
 import io.livemirror.cluster.source.watermark.WatermarkTable;
 import io.livemirror.objectstore.MemoryObjectStore;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +48,23 @@ class DroppedAndMovedSourceTest {
         scheduler.runFor(30 * Scheduler.SECOND);
         assertThat(store.list("sources/")).isEmpty();
         assertThat(store.list("dropped/")).isEmpty();
+    }
+
+    @Test
+    void liveSourceKeepsTheReplacedObjectsOfABackupUntilThatEnds() throws IOException {
+        List<String> heldKeys = store.list("sources/");
+        String holdKey = Holds.formatPrefix(sender.sourceId) + "1-backup";
+        new Holds(store).writeHold(holdKey, heldKeys, cluster.getCatalog().features());
+        sender.reconnect();
+        scheduler.runFor(40 * Scheduler.SECOND);
+        assertThat(store.list("sources/")).containsAll(heldKeys);
+
+        store.delete(holdKey);
+        scheduler.runFor(15 * Scheduler.SECOND);
+        assertThat(heldKeys)
+                .filteredOn(key -> !store.list("sources/").contains(key))
+                .anyMatch(key -> key.endsWith(".checkpoint"))
+                .anyMatch(key -> key.endsWith(".flush") || key.endsWith(".rewrite"));
     }
 
     @Test
