@@ -102,9 +102,14 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         // Replay waits for the prefetch of its keys, which these threads run too.
         readExecutor = Executors.newFixedThreadPool(
                 LOG_READ_THREAD_COUNT, worker -> readThreads.newThread(TimeSlice.PROCESSING.wrapThreadBody(worker)));
+        // Unlike replay, a running restore cannot move to another pool once it has starved.
         restoreExecutor = createLowPriorityPool(
-                "restore-", Math.max(MIN_RESTORE_THREAD_COUNT, options.replayThreadCount()), onFailure);
-        catchUpExecutor = createLowPriorityPool("catch-up-", options.replayThreadCount(), onFailure);
+                "restore-",
+                Math.max(MIN_RESTORE_THREAD_COUNT, options.replayThreadCount()),
+                ThreadPriority::lowerCurrentThreadByHalf,
+                onFailure);
+        catchUpExecutor = createLowPriorityPool(
+                "catch-up-", options.replayThreadCount(), ThreadPriority::lowerCurrentThread, onFailure);
         replayPool = new BatchingPool(
                 options.replayThreadCount(), TARGET_REPLAY_WAIT.toNanos(), createThreadFactory("replay-", onFailure));
         WalEnvironment environment = new WalEnvironment(
@@ -360,7 +365,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     /** Rebuilding a replica takes every core that it can get, which must not delay the replicas that are serving. */
     private static ExecutorService createLowPriorityPool(
-            String namePrefix, int threadCount, Consumer<Throwable> onFailure) {
+            String namePrefix, int threadCount, Runnable priorityChange, Consumer<Throwable> onFailure) {
         ThreadFactory factory = createThreadFactory(namePrefix, onFailure);
         return new ThreadPoolExecutor(
                 threadCount,
@@ -369,7 +374,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 worker -> factory.newThread(() -> {
-                    ThreadPriority.lowerCurrentThread();
+                    priorityChange.run();
                     worker.run();
                 }),
                 // A store's background job can end after the host has closed.

@@ -42,11 +42,11 @@ import org.slf4j.LoggerFactory;
  * WAITING     -> LOG_ONLY     the placement no longer does
  * WAITING     -> RESTORING    its log has caught up, and the delay after a failure has passed
  * RESTORING   -> CATCHING_UP  its store has everything that was saved before the restore
- * CATCHING_UP -> WARMING      its backlog is small
+ * CATCHING_UP -> WARMING      its backlog is small, or {@linkplain LeaderComparison like the leader's}
  * WARMING     -> CATCHING_UP  its backlog is large
  * WARMING     -> WARM         the {@link WarmUpMonitor} says so, or the source was created on this process
  * WARM        -> LAGGING      its backlog is large
- * LAGGING     -> WARM         its backlog is small
+ * LAGGING     -> WARM         its backlog is small, or like the leader's
  * </pre>
  *
  * From RESTORING on it has a session. That ends, in WAITING or LOG_ONLY, if it fails, if the log no longer has its next entry, or
@@ -88,6 +88,7 @@ final class SourceReplica {
     private final CheckpointFailures checkpointFailures;
     private final HorizonGrace horizonGrace;
     private final StallMonitor stalls;
+    private final LeaderComparison leaderComparison;
     private final StarvationDetector starvation = new StarvationDetector();
     private SourceDefinition definition;
 
@@ -123,6 +124,8 @@ final class SourceReplica {
         horizonGrace = new HorizonGrace(node);
         checkpointFailures = new CheckpointFailures(group, node.getReplayEnvironment(), node.getStoreProbe());
         stalls = new StallMonitor(group, node.getClock());
+        leaderComparison = new LeaderComparison(
+                () -> node.getWatermarks().getAppliedSequence(group.getGroupId(), group.getLeaderId()));
         group.setListener(this::advanceReplica);
     }
 
@@ -275,7 +278,8 @@ final class SourceReplica {
         }
         boolean hasSmallBacklog =
                 backlogBytes < (state.isUpToDate() ? RECOVERING_BACKLOG_BYTES : RECOVERED_BACKLOG_BYTES)
-                        || (isLeader && nowMicros - smallBacklogMicros < LEADER_BACKLOG_TIMEOUT_MICROS);
+                        || (isLeader && nowMicros - smallBacklogMicros < LEADER_BACKLOG_TIMEOUT_MICROS)
+                        || (backlogBytes < RECOVERING_BACKLOG_BYTES && hasReachedLeader(nowMicros));
         ReplicaState next = computeNextState(hasSmallBacklog, nowMicros);
         if (next != state) {
             LOGGER.debug(
@@ -288,6 +292,15 @@ final class SourceReplica {
             state = next;
             stateStartMicros = nowMicros;
         }
+    }
+
+    private boolean hasReachedLeader(long nowMicros) {
+        return session != null
+                && publishedStore != null
+                && !group.isLeader()
+                && nowMicros - stateStartMicros >= LEADER_BACKLOG_TIMEOUT_MICROS
+                && leaderComparison.hasReachedLeader(
+                        session.getAppliedState().progress().sequence(), nowMicros);
     }
 
     private ReplicaState computeNextState(boolean hasSmallBacklog, long nowMicros) {

@@ -117,6 +117,14 @@ final class SourceReports {
         return advanced != null && advanced.report.isStarved() && !advanced.report.finished();
     }
 
+    /** Returns the last transaction that {@code nodeId} has applied, or {@link Long#MAX_VALUE} if it does not serve. */
+    long getAppliedSequence(int nodeId) {
+        Member member = findMember(nodeId);
+        return member != null && member.report.serving()
+                ? member.report.progress().sequence()
+                : Long.MAX_VALUE;
+    }
+
     boolean isServedBy(int nodeId) {
         Member member = findMember(nodeId);
         return member != null && member.report.serving();

@@ -192,6 +192,17 @@ public final class WatermarkTable implements ClusterWatermarks {
         });
     }
 
+    /** Returns the last transaction that {@code nodeId} has applied, or {@link Long#MAX_VALUE} if that is unknown. It does not block. */
+    public long getAppliedSequence(int sourceId, int nodeId) {
+        noteDemand();
+        return tryComputeLocked(
+                () -> {
+                    SourceReports source = sources.get(sourceId);
+                    return source == null ? Long.MAX_VALUE : source.getAppliedSequence(nodeId);
+                },
+                Long.MAX_VALUE);
+    }
+
     @Override
     public AtomicInteger getLocalScanCount() {
         return localScanCount;
