@@ -16,7 +16,9 @@ import java.util.function.Predicate;
 
 /**
  * Limits how many queries a gateway runs at a time, separately for each class of cost, so that no query waits behind much
- * more expensive ones. Within a class, roles take turns by their cost. Within a role, cheaper queries overtake for a bounded time. Thread-safe.
+ * more expensive ones. Within a class, roles take turns by their cost. Within a role, cheaper queries overtake for a bounded time.
+ * A query that outgrows its class moves to the next. If that one is full, the query starts again in its queue, because underestimated queries
+ * would otherwise run without a limit, and starve those that wait there. Thread-safe.
  */
 final class AdmissionQueue {
     /** A query lets a later one of half its cost go first for this long. */
@@ -28,7 +30,7 @@ final class AdmissionQueue {
     private static final long MIN_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** While queries wait for the node's memory, a class above this cost admits a query only beside fewer than two others. */
-    private static final long MAX_CHEAP_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    static final long MAX_CHEAP_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final int RUNNING_COUNT_UNDER_PRESSURE = 2;
 
@@ -70,10 +72,14 @@ final class AdmissionQueue {
             }
         }
 
-        /** Admits one more query of a role that has started none for a while, so that a few very long queries cannot block it. */
+        /**
+         * Admits one more query of a role that has started none for a while, so that a few very long queries cannot block it. Among many roles
+         * there is always one, so the interval grows with each query beyond the limit of all roles, until it matches the rate at which they end.
+         */
         void grantExtraPermit() {
             long stalledTick = tickCount - maxStalledTickCount;
-            if (lastExtraGrantTick < stalledTick
+            long excessCount = Math.max(0, regularCount - 2 * getTotalCount());
+            if (lastExtraGrantTick < stalledTick - excessCount * maxStalledTickCount
                     && running.size() < maxRunningCount
                     && grantFirst(permit -> {
                         RunningRole role = runningRoles.get(permit.share);
@@ -91,10 +97,19 @@ final class AdmissionQueue {
                 return false;
             }
             RunningRole role = runningRoles.get(permit.share);
-            int totalCount = Math.min(FULL_ROLE_COUNT * runningCountPerRole, maxRunningCount);
             return role == null
-                    ? regularCount < 2 * totalCount
-                    : regularCount < totalCount && role.runningCount < runningCountPerRole;
+                    ? regularCount < 2 * getTotalCount()
+                    : regularCount < getTotalCount() && role.runningCount < runningCountPerRole;
+        }
+
+        /** A few queries beyond one role's limit cost less than their restarts. */
+        boolean isFullFor(Permit permit) {
+            return running.size() >= (isUnderMemoryPressure.getAsBoolean() ? 1 : 2) * getTotalCount()
+                    && !hasRoomFor(permit);
+        }
+
+        int getTotalCount() {
+            return Math.min(FULL_ROLE_COUNT * runningCountPerRole, maxRunningCount);
         }
 
         boolean grantFirst(Predicate<Permit> isEligible) {
@@ -135,6 +150,7 @@ final class AdmissionQueue {
         private final long deadlineNanos;
         private final LongSupplier measuredCostNanos;
         private final BooleanSupplier isShortOfMemory;
+        private final BooleanSupplier restarter;
         private final Runnable grantListener;
         private CostClass costClass;
         private volatile boolean isGranted;
@@ -144,6 +160,7 @@ final class AdmissionQueue {
                 long expectedCostNanos,
                 LongSupplier measuredCostNanos,
                 BooleanSupplier isShortOfMemory,
+                BooleanSupplier restarter,
                 Runnable grantListener) {
             deadlineNanos = System.nanoTime()
                     + DELAY_PER_DOUBLING_NANOS
@@ -153,11 +170,16 @@ final class AdmissionQueue {
             this.expectedCostNanos = expectedCostNanos;
             this.measuredCostNanos = measuredCostNanos;
             this.isShortOfMemory = isShortOfMemory;
+            this.restarter = restarter;
             this.grantListener = grantListener;
         }
 
         boolean isGranted() {
             return isGranted;
+        }
+
+        long getExpectedCostNanos() {
+            return expectedCostNanos;
         }
 
         /** Leaves the queue or frees the permit. Idempotent. */
@@ -179,15 +201,18 @@ final class AdmissionQueue {
 
     /**
      * Returns a permit that is granted now or later. {@code grantListener} runs when it is, and must not block. While
-     * {@code isShortOfMemory} holds, the role gets no more than its usual number of permits.
+     * {@code isShortOfMemory} holds, the role gets no more than its usual number of permits. {@code restarter} makes the query start again, or returns
+     * false if it cannot.
      */
     synchronized Permit requestPermit(
             ResourceShare share,
             long expectedCostNanos,
             LongSupplier measuredCostNanos,
             BooleanSupplier isShortOfMemory,
+            BooleanSupplier restarter,
             Runnable grantListener) {
-        Permit permit = new Permit(share, expectedCostNanos, measuredCostNanos, isShortOfMemory, grantListener);
+        Permit permit =
+                new Permit(share, expectedCostNanos, measuredCostNanos, isShortOfMemory, restarter, grantListener);
         permit.costClass.waiting.addElement(share, permit);
         permit.costClass.grantPermits();
         return permit;
@@ -201,7 +226,10 @@ final class AdmissionQueue {
                 long costNanos = permit.measuredCostNanos.getAsLong();
                 if (costNanos >= costClass.maxCostNanos) {
                     costClass.removeRunning(permit);
-                    findClass(costNanos).addRunning(permit);
+                    CostClass nextClass = findClass(costNanos);
+                    if (!nextClass.isFullFor(permit) || !permit.restarter.getAsBoolean()) {
+                        nextClass.addRunning(permit);
+                    }
                 }
             }
             costClass.grantPermits();

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class FragmentWorker {
     private static final Logger LOGGER = LoggerFactory.getLogger(FragmentWorker.class);
     private static final int IDLE_TICKS = 30 * QueryService.TICKS_PER_SECOND;
     private static final int BLOCKED_TICKS = QueryService.TICKS_PER_SECOND;
+    private static final long MIN_REPORTED_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final int MAX_MOVED_SNAPSHOT_COUNT = 4096;
 
@@ -126,6 +128,9 @@ final class FragmentWorker {
         node.watermarks().getLocalScanCount().set((int) fragments.values().stream()
                 .filter(WorkerFragment::sampleIsScanning)
                 .count());
+        if (node.catalogs().getCatalog().features().hasLevel4()) {
+            fragments.values().forEach(WorkerFragment::reportCost);
+        }
         failFragmentsOnStalledDisk();
         failFragmentsOnStalledDownloads();
         for (WorkerFragment fragment : fragments.values()) {
@@ -197,6 +202,7 @@ final class FragmentWorker {
         private @Nullable ByteBuffer incompleteRequest;
         private boolean hasProgressSincePoll;
         private long sampledCostNanos;
+        private long nextReportedCostNanos = MIN_REPORTED_COST_NANOS;
         private int blockedTickCount;
 
         WorkerFragment(FragmentKey key, FragmentAssignment assignment, QueryTask task) {
@@ -272,6 +278,15 @@ final class FragmentWorker {
             sampledCostNanos = task.getCostNanos();
             blockedTickCount = sampledCostNanos > previousNanos || sender.isWindowFull() ? 0 : blockedTickCount + 1;
             return previousNanos > 0 && sampledCostNanos > previousNanos;
+        }
+
+        /** Tells the gateway each time that the cost has doubled, because its admission counts the query by that. */
+        void reportCost() {
+            if (sampledCostNanos >= nextReportedCostNanos) {
+                nextReportedCostNanos = 2 * sampledCostNanos;
+                MessageType.COST_REPORT.sendValues(
+                        node.transport(), key.gatewayNodeId, key.fragmentId, sampledCostNanos);
+            }
         }
 
         /** Returns whether the recent samples show no CPU time, although the gateway accepts more results. */

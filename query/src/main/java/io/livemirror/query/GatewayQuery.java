@@ -32,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -79,14 +80,19 @@ final class GatewayQuery {
             GroupPermits groupPermits,
             ScanWorkers workers) {}
 
-    GatewayQuery(Services services, AdmissionQueue queue, QueryRequest request, QueryOwner owner) {
+    GatewayQuery(
+            Services services,
+            AdmissionQueue queue,
+            QueryRequest request,
+            QueryOwner owner,
+            AtomicLong reachedCostNanos) {
         this.services = services;
 
         this.request = request;
         task = services.node.scheduler().createTask(request.snapshotOptions().needsFreshResult(), owner);
         result = new ResultBuffer(task, services.node.options().spillSpace());
         task.setReleaseHandler(result::requestRelease);
-        admission = new QueryAdmission(services.groupPermits, queue, task);
+        admission = new QueryAdmission(services.groupPermits, queue, task, reachedCostNanos, result::tryRestart);
     }
 
     int getGroupId() {
@@ -135,8 +141,10 @@ final class GatewayQuery {
 
     private Runnable createBody(Runnable completionListener) {
         return () -> {
+            boolean isComplete = false;
             try {
                 PlanStatistics statistics = executeQuery();
+                isComplete = true;
                 task.recordCpuTime();
                 services.costs.recordScannedRows(
                         request.plan(),
@@ -152,8 +160,11 @@ final class GatewayQuery {
             } finally {
                 completionListener.run();
                 admission.releasePermits();
-                if (admission.hasEnteredCostClass()) {
+                if (isComplete && admission.hasEnteredCostClass()) {
                     services.costs.recordCost(request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
+                } else if (admission.hasExceededExpectedCost()) {
+                    services.costs.recordIncompleteRun(
+                            request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
                 }
                 streamedSnapshot = null;
                 suspendedOrEnded.countDown();

@@ -37,6 +37,8 @@ enum MessageType implements WireConstant {
     START_CACHED(9),
     /** To the gateway: another role waits for the fragment's memory, and 1 if its query may start again. Needs feature level 3. */
     RELEASE_REQUEST(10),
+    /** To the gateway: the CPU time of a running fragment so far, in nanoseconds. Needs feature level 4. */
+    COST_REPORT(11),
     /** Between the nodes of the stage with this id: only the fields of an {@link ExchangeLink}. */
     EXCHANGE_STATUS(20),
     /** Those fields, the id of a stream, the number and the length of a batch, and its next bytes. */

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a query that starts again when it loses its memory to another role or leaves a stalled store, unless its session has seen a part of it. */
+/** The result of a query that starts again when it loses its memory to another role, outgrows its class of cost or leaves a stalled store, unless its session has seen a part of it. */
 final class PreemptibleResult implements QueryResult {
     private static final long RESTART_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 

@@ -2,6 +2,8 @@ package io.livemirror.query;
 
 import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.scheduler.QueryTask;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +16,25 @@ final class QueryAdmission {
     private final GroupPermits groupPermits;
     private final AdmissionQueue queue;
     private final QueryTask task;
+    /** The highest cost that this or an earlier attempt of the query has reached. */
+    private final AtomicLong reachedCostNanos;
+
+    private final BooleanSupplier restarter;
     private volatile GroupPermits.@Nullable Permit groupPermit;
     private volatile AdmissionQueue.@Nullable Permit costPermit;
     private int suspendedTickCount;
 
-    QueryAdmission(GroupPermits groupPermits, AdmissionQueue queue, QueryTask task) {
+    QueryAdmission(
+            GroupPermits groupPermits,
+            AdmissionQueue queue,
+            QueryTask task,
+            AtomicLong reachedCostNanos,
+            BooleanSupplier restarter) {
         this.groupPermits = groupPermits;
         this.queue = queue;
         this.task = task;
+        this.reachedCostNanos = reachedCostNanos;
+        this.restarter = restarter;
     }
 
     /** Waits for the group's permit, if the query needs one and does not hold it. The wait also ends when the query {@code isExempt}. */
@@ -40,15 +53,21 @@ final class QueryAdmission {
         }
         costPermit = queue.requestPermit(
                 task.getOwner().share(),
-                expectedCostNanos.getAsLong(),
-                task::getCostNanos,
+                Math.max(expectedCostNanos.getAsLong(), reachedCostNanos.get()),
+                () -> reachedCostNanos.accumulateAndGet(task.getCostNanos(), Math::max),
                 task::isRoleShortOfMemory,
+                this::tryRestart,
                 task::signalWaiters);
         return waitUntil(costPermit::isGranted);
     }
 
     boolean hasEnteredCostClass() {
         return costPermit != null && costPermit.isGranted();
+    }
+
+    boolean hasExceededExpectedCost() {
+        return hasEnteredCostClass()
+                && task.getCostNanos() > Objects.requireNonNull(costPermit).getExpectedCostNanos();
     }
 
     boolean isQueued() {
@@ -76,6 +95,12 @@ final class QueryAdmission {
     void releasePermits() {
         releaseCostPermit();
         releaseGroupPermit();
+    }
+
+    /** A probe or a cached dashboard takes this long on a cold node, and a restart's delay would exceed its freshness limit. */
+    private boolean tryRestart() {
+        return !(task.hasFreshnessLimit() && task.getCostNanos() < AdmissionQueue.MAX_CHEAP_COST_NANOS)
+                && restarter.getAsBoolean();
     }
 
     private synchronized GroupPermits.Permit requestGroupPermit() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryCosts {
     static final long UNKNOWN_ROW_COUNT = -1;
 
+    private static final long NO_COMPLETE_RUN = Long.MAX_VALUE;
     private static final int SLOT_COUNT = 4096;
     private static final int OWN_THREAD_RUN_COUNT = 64;
     private static final long ESTIMATED_NANOS_PER_ROW = 2;
@@ -55,7 +56,9 @@ final class QueryCosts {
         if (entry == null) {
             return rowCount * ESTIMATED_NANOS_PER_ROW;
         }
-        return rowCount <= MAX_SMALL_ROW_COUNT ? entry.lowestNanos : Math.min(entry.lastNanos, entry.previousNanos);
+        return rowCount <= MAX_SMALL_ROW_COUNT && entry.lowestNanos != NO_COMPLETE_RUN
+                ? entry.lowestNanos
+                : Math.min(entry.lastNanos, entry.previousNanos);
     }
 
     private static long countScannedRows(PlanNode plan, ToLongFunction<PlanNode.TableScan> estimatedRowCounts) {
@@ -107,19 +110,28 @@ final class QueryCosts {
                         ownThreadRunCount));
     }
 
-    /** It also follows a failed run, so it must not visit expressions, which checks for cancellation. */
+    /** The query can be cancelled by now, so this must not visit expressions, which checks for cancellation. */
     void recordCost(PlanNode plan, boolean usesCache, long costNanos) {
+        recordRun(plan, usesCache, costNanos, costNanos);
+    }
+
+    /** The {@code costNanos} of a failed, cancelled or preempted run is only a lower bound, so it never becomes the plan's lowest cost. */
+    void recordIncompleteRun(PlanNode plan, boolean usesCache, long costNanos) {
+        recordRun(plan, usesCache, costNanos, NO_COMPLETE_RUN);
+    }
+
+    private void recordRun(PlanNode plan, boolean usesCache, long costNanos, long completeNanos) {
         int planHash = hashPlan(plan, usesCache);
         Entry previous = findEntry(planHash);
         entries.set(
                 planHash & (SLOT_COUNT - 1),
                 previous == null
-                        ? new Entry(planHash, costNanos, costNanos, costNanos, null, 0)
+                        ? new Entry(planHash, costNanos, costNanos, completeNanos, null, 0)
                         : new Entry(
                                 planHash,
                                 costNanos,
                                 previous.lastNanos,
-                                Math.min(costNanos, previous.lowestNanos),
+                                Math.min(completeNanos, previous.lowestNanos),
                                 previous.isRepeatable,
                                 Math.max(0, previous.ownThreadRunCount - 1)));
     }

@@ -11,6 +11,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.time.Clock;
+import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.memory.RoleMemories;
@@ -32,6 +33,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,12 +111,10 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         pinServer = new PinServer(node);
         worker = new FragmentWorker(node, pinClient);
         indexMaintainer = new IndexMaintainer(catalogs, stores);
-        freshAdmission =
-                new AdmissionQueue(options.maxRunningQueries(), options.threadCount(), node.memory()::isUnderPressure);
-        cachedAdmission =
-                new AdmissionQueue(options.maxRunningQueries(), options.threadCount(), node.memory()::isUnderPressure);
-        defaultAdmission =
-                new AdmissionQueue(options.maxRunningQueries(), options.threadCount(), node.memory()::isUnderPressure);
+        BooleanSupplier isUnderPressure = () -> memory.isUnderPressure() || HeapGuard.SYSTEM.isUnderPressure();
+        freshAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount(), isUnderPressure);
+        cachedAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount(), isUnderPressure);
+        defaultAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount(), isUnderPressure);
     }
 
     /** Starts the service and makes it the receiver of {@link Channel#QUERY}. */
@@ -132,22 +134,23 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     @Override
     public QueryResult startQuery(QueryRequest request) {
-        return new PreemptibleResult(request.owner(), owner -> startAttempt(request, owner));
+        AtomicLong reachedCostNanos = new AtomicLong();
+        return new PreemptibleResult(
+                request.owner(),
+                owner -> startAttempt(
+                        request,
+                        () -> new GatewayQuery(services, chooseAdmission(request), request, owner, reachedCostNanos)));
     }
 
-    private QueryResult startAttempt(QueryRequest request, QueryOwner owner) {
+    private QueryResult startAttempt(QueryRequest request, Supplier<GatewayQuery> queryFactory) {
         return QueryTask.canRunOnCaller()
                         && request.transactionSnapshot() == null
                         && services.costs().mayRunOnCaller(request.plan(), request.isAggregateCacheEnabled())
-                ? new CallerRunResult(
-                        new GatewayQuery(services, chooseAdmission(request), request, owner),
-                        queries,
-                        () -> startOnQueryThread(request, owner))
-                : startOnQueryThread(request, owner);
+                ? new CallerRunResult(queryFactory.get(), queries, () -> startOnQueryThread(queryFactory.get()))
+                : startOnQueryThread(queryFactory.get());
     }
 
-    private QueryResult startOnQueryThread(QueryRequest request, QueryOwner owner) {
-        GatewayQuery query = new GatewayQuery(services, chooseAdmission(request), request, owner);
+    private QueryResult startOnQueryThread(GatewayQuery query) {
         queries.add(query);
         query.start(() -> queries.remove(query));
         return query.getResult();
@@ -322,7 +325,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 case PIN_OPEN, PIN_LIST, PIN_READ, PIN_RENEW, PIN_CLOSE ->
                     pinServer.onMessage(type, senderNodeId, id, message);
                 case PIN_REPLY, PIN_FAILURE -> pinClient.onMessage(type, senderNodeId, id, message);
-                case RESULT, FAILURE, CHUNK_REQUEST, RELEASE_REQUEST ->
+                case RESULT, FAILURE, CHUNK_REQUEST, RELEASE_REQUEST, COST_REPORT ->
                     services.remoteFragments().onMessage(type, senderNodeId, id, message);
             }
         }

@@ -7,8 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionQueueTest {
     private static final long SCAN_NANOS = TimeUnit.SECONDS.toNanos(100);
@@ -16,7 +20,8 @@ class AdmissionQueueTest {
     private final AdmissionQueue queue = new AdmissionQueue(3, 1, () -> false);
 
     private AdmissionQueue.Permit requestPermit(long expectedNanos, long measuredNanos) {
-        return queue.requestPermit(ResourceShare.SYSTEM, expectedNanos, () -> measuredNanos, () -> false, () -> {});
+        return queue.requestPermit(
+                ResourceShare.SYSTEM, expectedNanos, () -> measuredNanos, () -> false, () -> false, () -> {});
     }
 
     @Test
@@ -41,7 +46,7 @@ class AdmissionQueueTest {
         for (int roleId = 0; roleId < 10; roleId++) {
             for (long costNanos : List.of(0L, SCAN_NANOS)) {
                 largeQueue.requestPermit(
-                        new ResourceShare(1, 0, 100, roleId), costNanos, () -> 0, () -> false, () -> {});
+                        new ResourceShare(1, 0, 100, roleId), costNanos, () -> 0, () -> false, () -> false, () -> {});
             }
         }
         assertThat(largeQueue.getWaitingCount()).isEqualTo(8);
@@ -54,11 +59,17 @@ class AdmissionQueueTest {
     void admitsAnotherRoleBesideABacklog() {
         AdmissionQueue largeQueue = new AdmissionQueue(128, 1, () -> false);
         IntStream.range(0, 40)
-                .forEach(_ ->
-                        largeQueue.requestPermit(ResourceShare.SYSTEM, SCAN_NANOS, () -> 0, () -> false, () -> {}));
+                .forEach(_ -> largeQueue.requestPermit(
+                        ResourceShare.SYSTEM, SCAN_NANOS, () -> 0, () -> false, () -> false, () -> {}));
         IntStream.range(0, 600).forEach(_ -> largeQueue.onTick());
         assertThat(largeQueue
-                        .requestPermit(new ResourceShare(1, 0, 100, 7), SCAN_NANOS, () -> 0, () -> false, () -> {})
+                        .requestPermit(
+                                new ResourceShare(1, 0, 100, 7),
+                                SCAN_NANOS,
+                                () -> 0,
+                                () -> false,
+                                () -> false,
+                                () -> {})
                         .isGranted())
                 .isTrue();
     }
@@ -72,6 +83,7 @@ class AdmissionQueueTest {
                         SCAN_NANOS,
                         () -> 0,
                         () -> false,
+                        () -> false,
                         () -> grantedIndexes.add(index)))
                 .toList();
         assertThat(grantedIndexes).hasSize(6);
@@ -83,7 +95,8 @@ class AdmissionQueueTest {
     @Test
     void admitsNoExtraQueryOfARoleThatIsShortOfMemory() {
         IntStream.range(0, 5)
-                .forEach(_ -> queue.requestPermit(ResourceShare.SYSTEM, SCAN_NANOS, () -> 0, () -> true, () -> {}));
+                .forEach(_ -> queue.requestPermit(
+                        ResourceShare.SYSTEM, SCAN_NANOS, () -> 0, () -> true, () -> false, () -> {}));
         IntStream.range(0, 100).forEach(_ -> queue.onTick());
         assertThat(queue.getWaitingCount()).isEqualTo(3);
     }
@@ -97,6 +110,41 @@ class AdmissionQueueTest {
         queue.onTick();
         assertThat(probe.isGranted()).isTrue();
         assertThat(requestPermit(SCAN_NANOS, 0).isGranted()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true, 188", "true, true, 194", "false, false, 0"})
+    void restartsTheUnderestimatedQueriesThatExceedTheirClass(
+            boolean isUnderPressure, boolean canRestart, int expectedCount) {
+        AdmissionQueue largeQueue = new AdmissionQueue(128, 1, () -> isUnderPressure);
+        AtomicInteger restartCount = new AtomicInteger();
+        IntStream.range(0, 200)
+                .forEach(roleId -> largeQueue.requestPermit(
+                        new ResourceShare(1, 0, 100, roleId),
+                        0,
+                        () -> SCAN_NANOS,
+                        () -> false,
+                        () -> canRestart && restartCount.incrementAndGet() > 0,
+                        () -> {}));
+        largeQueue.onTick();
+        assertThat(restartCount).hasValue(expectedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 50, 100_000})
+    void extraPermitsOfManyRolesBecomeRare(long costMillis) {
+        AdmissionQueue largeQueue = new AdmissionQueue(128, 1, () -> false);
+        IntStream.range(0, 200)
+                .forEach(roleId -> largeQueue.requestPermit(
+                        new ResourceShare(1, 0, 100, roleId),
+                        TimeUnit.MILLISECONDS.toNanos(costMillis),
+                        () -> 0,
+                        () -> false,
+                        () -> false,
+                        () -> {}));
+        int initialCount = largeQueue.getWaitingCount();
+        IntStream.range(0, 120 * QueryService.TICKS_PER_SECOND).forEach(_ -> largeQueue.onTick());
+        assertThat(initialCount - largeQueue.getWaitingCount()).isBetween(5, 50);
     }
 
     @Test

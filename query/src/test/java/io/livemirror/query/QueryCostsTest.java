@@ -16,4 +16,13 @@ class QueryCostsTest {
         assertThat(costs.predictCostNanos(QueryTestBase.ALL_ROWS, true, _ -> 10_000_000))
                 .isEqualTo(200);
     }
+
+    @Test
+    void incompleteRunIsOnlyALowerBound() {
+        QueryCosts costs = new QueryCosts();
+        costs.recordIncompleteRun(QueryTestBase.ALL_ROWS, true, 5);
+        assertThat(costs.predictCostNanos(QueryTestBase.ALL_ROWS, true, _ -> 1)).isEqualTo(5);
+        costs.recordCost(QueryTestBase.ALL_ROWS, true, 300);
+        assertThat(costs.predictCostNanos(QueryTestBase.ALL_ROWS, true, _ -> 1)).isEqualTo(300);
+    }
 }

@@ -23,6 +23,7 @@ public final class HeapGuard {
     private static final double MAX_LIVE_FRACTION = 0.8;
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long FULL_COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long PRESSURE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** The guard of this JVM's heap. */
     public static final HeapGuard SYSTEM = new HeapGuard(
@@ -40,6 +41,7 @@ public final class HeapGuard {
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final AtomicLong lowestUsedBytes = new AtomicLong();
     private volatile long usedBytes;
+    private volatile long pressureEndNanos = System.nanoTime();
     private long collectionEndNanos = System.nanoTime();
     private long liveBytes;
 
@@ -77,6 +79,11 @@ public final class HeapGuard {
         }
     }
 
+    /** Returns whether a statement has recently waited for so long that it needed a full collection. */
+    public boolean isUnderPressure() {
+        return pressureEndNanos - System.nanoTime() > 0;
+    }
+
     /** Like {@link #waitForFreeHeap}, for work whose latency matters until allocations are about to stall. */
     public void waitIfNearlyFull() {
         if (sampleUsedBytes(System.nanoTime()) > NEARLY_FULL_FRACTION * heapBytes) {
@@ -98,7 +105,9 @@ public final class HeapGuard {
         if (collectionEndNanos - waitStartNanos <= 0) {
             // Other threads resume as soon as there is room, and can fill it with garbage before this one runs again.
             lowestUsedBytes.set(Long.MAX_VALUE);
+            pressureEndNanos = System.nanoTime() + PRESSURE_NANOS;
             fullCollection.run();
+            pressureEndNanos = System.nanoTime() + PRESSURE_NANOS;
             liveBytes = Math.min(
                     lowestUsedBytes.get(), Math.min(usedBytesReader.getAsLong(), survivorBytesReader.getAsLong()));
             collectionEndNanos = System.nanoTime();

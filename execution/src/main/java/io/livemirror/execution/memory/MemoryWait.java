@@ -35,6 +35,8 @@ public final class MemoryWait {
     public static final long RELEASE_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int SCANS_PER_POLL_INTERVAL = 4;
+    private static final long MAX_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long PREEMPTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** A query that still runs this long after its preemption has returned rows, and keeps its memory until its end. */
     private static final long RESTART_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -62,6 +64,7 @@ public final class MemoryWait {
     private Map<MemoryHolder, Long> sampledCostNanos = Map.of();
     private long lastSampleNanos = -DEADLOCK_INTERVAL_NANOS;
     private long nextPreemptionNanos = PREEMPTION_DELAY_NANOS;
+    private long nextScanNanos;
 
     /** What other waits read of this one. Null on a session's thread. */
     private volatile @Nullable Refusal refusal;
@@ -101,13 +104,16 @@ public final class MemoryWait {
                 }
                 fullPool.recordWait();
                 refusal = waiter == null ? null : new Refusal(waiter, fullPool);
-                boolean isOldest = isOldestWaiter();
-                if (waiter != null
-                        && !isOldest
-                        && Math.min(elapsedNanos, waiter.getPreemptedNanos()) > DEADLOCK_TIMEOUT_NANOS) {
-                    throw createPreemption();
+                if (elapsedNanos >= nextScanNanos) {
+                    boolean isOldest = isOldestWaiter();
+                    if (waiter != null
+                            && !isOldest
+                            && Math.min(elapsedNanos, waiter.getPreemptedNanos()) > DEADLOCK_TIMEOUT_NANOS) {
+                        throw createPreemption();
+                    }
+                    reclaimMemory(waiter, isOldest, fullPool, elapsedNanos);
+                    nextScanNanos = elapsedNanos + (isOldest ? 0 : computeScanIntervalNanos());
                 }
-                reclaimMemory(waiter, isOldest, fullPool, elapsedNanos);
                 LockSupport.parkNanos(this, POLL_INTERVAL_NANOS);
             }
             return true;
@@ -115,6 +121,12 @@ public final class MemoryWait {
             setClaim(Claim.NONE);
             pool.getWaits().remove(this);
         }
+    }
+
+    /** A scan visits every wait and holder, and runs without a slot. Many waits would otherwise take the cores from the holders. */
+    private long computeScanIntervalNanos() {
+        return Math.min(
+                POLL_INTERVAL_NANOS * (pool.getWaits().size() / SCANS_PER_POLL_INTERVAL), MAX_SCAN_INTERVAL_NANOS);
     }
 
     private boolean isOldestWaiter() {

@@ -443,8 +443,13 @@ public final class QueryTask implements MemoryHolder {
         }
     }
 
-    public void recordRemoteCost(long costNanos) {
+    /** Takes the CPU time of a remote fragment that still runs. Thread-safe. */
+    public void raiseRemoteCost(long costNanos) {
         remoteCostNanos.accumulateAndGet(costNanos, Math::max);
+    }
+
+    public void recordRemoteCost(long costNanos) {
+        raiseRemoteCost(costNanos);
         remoteCpuNanos.addAndGet(costNanos);
     }
 

@@ -1,0 +1,58 @@
+package io.livemirror.query;
+
+import io.livemirror.cluster.snapshot.SnapshotOptions;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.plan.PlanNode;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Queries whose estimate is 0 compute without end, and only on other nodes than their gateway. */
+final class UnderestimatedQueryTest extends QueryTestBase {
+    private static final SnapshotOptions REMOTE_SOURCE = new SnapshotOptions(
+            SnapshotOptions.NO_STALENESS_LIMIT, 0, SnapshotOptions.NO_MIN_TIMESTAMP, List.of("source_2"), List.of());
+
+    @Test
+    void surplusQueriesReturnToTheQueueAndACheapOneRuns() throws InterruptedException {
+        cluster.raiseFeatureLevel();
+        cluster.insertRows(1000, 10, 1);
+        List<QueryResult> results = Stream.generate(() -> startQuery(createEndlessPlan(), REMOTE_SOURCE, null))
+                .limit(2 * MAX_RUNNING_QUERIES + 2)
+                .toList();
+        List<Thread> sessions = results.stream()
+                .map(result -> Thread.ofPlatform().start(new FutureTask<>(result::waitForSnapshot)))
+                .toList();
+        try {
+            QueryService gateway = cluster.services.get(1);
+            // afterwards.
+            assertIdRange(startQuery(ALL_ROWS), 30);
+            waitUntil(() -> gateway.getQueuedQueryCount() == 2);
+        } finally {
+            results.forEach(
+                    result -> result.cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "the test has ended")));
+            for (Thread session : sessions) {
+                session.join();
+            }
+            results.forEach(QueryResult::close);
+        }
+    }
+
+    private static PlanNode createEndlessPlan() {
+        Literal one = Literal.ofLong(DataType.BIGINT, 1);
+        Expression.Call series = new Expression.Call(
+                "generate_series", List.of(one, Literal.ofLong(DataType.BIGINT, 1L << 60)), DataType.BIGINT);
+        return new PlanNode.Gather(
+                new PlanNode.Filter(
+                        new PlanNode.TableFunction(SCAN, series, List.of(DataType.BIGINT), false),
+                        new Expression.Comparison(
+                                ComparisonOperator.LESS, new Expression.ColumnReference(2, DataType.BIGINT), one)),
+                null,
+                false);
+    }
+}
