@@ -202,7 +202,7 @@ final class FragmentWorker {
         private @Nullable ByteBuffer incompleteRequest;
         private boolean hasProgressSincePoll;
         private long sampledCostNanos;
-        private long nextReportedCostNanos = MIN_REPORTED_COST_NANOS;
+        private long reportedCostNanos;
         private int blockedTickCount;
 
         WorkerFragment(FragmentKey key, FragmentAssignment assignment, QueryTask task) {
@@ -280,10 +280,10 @@ final class FragmentWorker {
             return previousNanos > 0 && sampledCostNanos > previousNanos;
         }
 
-        /** Tells the gateway each time that the cost has doubled, because its admission counts the query by that. */
+        /** The gateway needs the cost for its admission, and the fact that it grows for {@code max_execution_time}. */
         void reportCost() {
-            if (sampledCostNanos >= nextReportedCostNanos) {
-                nextReportedCostNanos = 2 * sampledCostNanos;
+            if (sampledCostNanos > Math.max(reportedCostNanos, MIN_REPORTED_COST_NANOS)) {
+                reportedCostNanos = sampledCostNanos;
                 MessageType.COST_REPORT.sendValues(
                         node.transport(), key.gatewayNodeId, key.fragmentId, sampledCostNanos);
             }

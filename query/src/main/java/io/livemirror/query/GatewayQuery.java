@@ -48,6 +48,9 @@ final class GatewayQuery {
     /** A query that ends within this time of its first row, as a key lookup does, needs no lease. */
     private static final long UNLEASED_OUTPUT_MILLIS = 20;
 
+    /** A remote fragment can still be computing for this long after its last report, since the nodes' ticks are not aligned. */
+    private static final int REPORT_TIMEOUT_TICKS = 2 * QueryService.TICKS_PER_SECOND;
+
     static final long MIGRATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Services services;
@@ -57,6 +60,7 @@ final class GatewayQuery {
     private final QueryAdmission admission;
     private long sampledCostNanos;
     private int blockedTickCount;
+    private int unreportedTickCount = REPORT_TIMEOUT_TICKS;
     private int gatherCount;
     /** The threads that wait for the client to read. */
     private final AtomicInteger outputWaitCount = new AtomicInteger();
@@ -109,8 +113,13 @@ final class GatewayQuery {
     void onTick() {
         admission.onTick(!result.hasSpace() && !result.isSpilling() && task.isWaitingForSignal());
         boolean isIdle = outputWaitCount.get() > 0 && (task.isWaitingForSignal() || blockedTickCount > 0);
+        unreportedTickCount = task.takeCostReport() ? 0 : Math.min(unreportedTickCount + 1, REPORT_TIMEOUT_TICKS);
         // A query that spills runs ahead for another role's sake.
-        result.recordTick(!isIdle && !admission.isQueued() && !result.isSpilling());
+        if (admission.isQueued() || result.isSpilling() || (isIdle && unreportedTickCount == REPORT_TIMEOUT_TICKS)) {
+            result.recordTick(false);
+        } else if (!isIdle || unreportedTickCount == 0) {
+            result.recordTick(true);
+        }
         GatherExecution.Query query = gatherQuery;
         if (blockedTickCount >= DownloadMonitor.STALLED_TICKS
                 && services.node.downloads().isStalled()

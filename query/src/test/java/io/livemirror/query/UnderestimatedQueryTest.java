@@ -10,19 +10,18 @@ import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.PlanNode;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Queries whose estimate is 0 compute without end, and only on other nodes than their gateway. */
+/** Queries whose estimate is 0 compute without end, on other nodes than their gateway. */
 final class UnderestimatedQueryTest extends QueryTestBase {
-    private static final SnapshotOptions REMOTE_SOURCE = new SnapshotOptions(
-            SnapshotOptions.NO_STALENESS_LIMIT, 0, SnapshotOptions.NO_MIN_TIMESTAMP, List.of("source_2"), List.of());
-
     @Test
     void surplusQueriesReturnToTheQueueAndACheapOneRuns() throws InterruptedException {
         cluster.raiseFeatureLevel();
         cluster.insertRows(1000, 10, 1);
-        List<QueryResult> results = Stream.generate(() -> startQuery(createEndlessPlan(), REMOTE_SOURCE, null))
+        List<QueryResult> results = Stream.generate(
+                        () -> startQuery(createEndlessPlan(), selectSources("source_2"), null))
                 .limit(2 * MAX_RUNNING_QUERIES + 2)
                 .toList();
         List<Thread> sessions = results.stream()
@@ -43,6 +42,24 @@ final class UnderestimatedQueryTest extends QueryTestBase {
         }
     }
 
+    /** Source 1 fills the result on the gateway, while source 2 computes on node 3 without any output. */
+    @Test
+    void remoteComputationCountsWhileTheGatewayWaitsForItsClient() throws InterruptedException {
+        cluster.raiseFeatureLevel();
+        cluster.insertRows(1000, 10, 1);
+        cluster.unreachableNodeIds.add(2);
+        try (QueryResult cursor = startQuery(createEndlessPlan(), selectSources("source_1", "source_2"), null)) {
+            cursor.waitForSnapshot();
+            waitUntil(() -> cursor.findUnreadRunNanos().orElseThrow() >= TimeUnit.SECONDS.toNanos(1));
+        }
+    }
+
+    private static SnapshotOptions selectSources(String... names) {
+        return new SnapshotOptions(
+                SnapshotOptions.NO_STALENESS_LIMIT, 0, SnapshotOptions.NO_MIN_TIMESTAMP, List.of(names), List.of());
+    }
+
+    /** Repeats each row without end, and outputs only the one with id 0, which source 1 has. */
     private static PlanNode createEndlessPlan() {
         Literal one = Literal.ofLong(DataType.BIGINT, 1);
         Expression.Call series = new Expression.Call(
@@ -51,7 +68,7 @@ final class UnderestimatedQueryTest extends QueryTestBase {
                 new PlanNode.Filter(
                         new PlanNode.TableFunction(SCAN, series, List.of(DataType.BIGINT), false),
                         new Expression.Comparison(
-                                ComparisonOperator.LESS, new Expression.ColumnReference(2, DataType.BIGINT), one)),
+                                ComparisonOperator.LESS, new Expression.ColumnReference(0, DataType.BIGINT), one)),
                 null,
                 false);
     }

@@ -13,6 +13,7 @@ import io.livemirror.execution.memory.RoleMemories;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -75,6 +76,7 @@ public final class QueryTask implements MemoryHolder {
     private final AtomicLong runNanos = new AtomicLong();
     private final AtomicLong remoteCostNanos = new AtomicLong();
     private final AtomicLong remoteCpuNanos = new AtomicLong();
+    private final AtomicBoolean hasCostReport = new AtomicBoolean();
     private final AtomicLong scannedRowCount = new AtomicLong();
     private final AtomicLong queuedNanos = new AtomicLong();
     /** The threads that run the task's body or help with its loops. */
@@ -444,12 +446,18 @@ public final class QueryTask implements MemoryHolder {
     }
 
     /** Takes the CPU time of a remote fragment that still runs. Thread-safe. */
-    public void raiseRemoteCost(long costNanos) {
+    public void recordCostReport(long costNanos) {
         remoteCostNanos.accumulateAndGet(costNanos, Math::max);
+        hasCostReport.set(true);
+    }
+
+    /** Returns whether a remote fragment has reported more CPU time since the last call. Thread-safe. */
+    public boolean takeCostReport() {
+        return hasCostReport.getAndSet(false);
     }
 
     public void recordRemoteCost(long costNanos) {
-        raiseRemoteCost(costNanos);
+        remoteCostNanos.accumulateAndGet(costNanos, Math::max);
         remoteCpuNanos.addAndGet(costNanos);
     }
 
