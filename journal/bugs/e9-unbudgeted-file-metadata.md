@@ -30,8 +30,8 @@ The script writes 8,000 tables from six sources on `1g` nodes. Three designs fai
 It also showed two causes of `53200` for small queries. The metrics kept seven registered meters per table, and are now formatted directly. And `HeapGuard` counted
 the garbage that replay allocates during a concurrent collection as live: 318 MiB where the collector's log had 187 MiB. It now reads the old generation.
 
-**What remains.** Bitmaps cannot leave the heap, so `memory` bounds a node's rows. A replica that was down, or follows a connector's leader, reserves nothing, and can
-still exceed the limit. The replica that admitted those rows holds them.
+**What remains.** Bitmaps cannot leave the heap, so `memory` bounds a node's rows. A replica that was down reserves nothing, and can
+still exceed the limit. The replica that admitted those rows holds them. [A follower of a connector](hang14-connector-fills-a-followers-heap.md) did the same.
 
 **Rejected.** Soft references for footers: they are cleared only when the heap is nearly full, and queries fail before that. Bitmaps in a
 mapped local file: they would be the only data read from a disk without a checksum, and one wrong bit is a wrong answer.

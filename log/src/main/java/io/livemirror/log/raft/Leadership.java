@@ -136,6 +136,13 @@ final class Leadership {
                 .toList();
     }
 
+    List<Integer> listResponsiveFollowers(int flag) {
+        return followers.stream()
+                .filter(follower -> follower.responsive && follower.hasFlag(flag))
+                .map(follower -> follower.nodeId)
+                .toList();
+    }
+
     /** Returns the highest index that all responsive followers have stored. */
     long computeReplicatedIndex() {
         long index = log.getLastIndex();

@@ -49,6 +49,8 @@ final class MemberFlags {
     static final int RESERVED_NEXT_ENTRY = 1 << 17;
     static final int LACKS_MEMORY = 1 << 18;
     static final int MEMORY_MOSTLY_USED = 1 << 19;
+    /** Its application has no memory for more rows. Only a leader that appends by itself reads this. Release 0.5.0 does not set it. */
+    static final int MEMORY_FULL = 1 << 20;
 
     private MemberFlags() {}
 

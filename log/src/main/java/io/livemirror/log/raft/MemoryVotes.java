@@ -1,6 +1,8 @@
 package io.livemirror.log.raft;
 
-/** What the voters of a delegated log tell each other about their application's memory for the writer's next entry. */
+import java.util.List;
+
+/** What the voters of a log tell each other about their application's memory for the writer's next entry. */
 public final class MemoryVotes {
     private final RaftGroup group;
     private int flags;
@@ -16,9 +18,11 @@ public final class MemoryVotes {
      * @param checksMemory whether the others should wait for its reservations
      * @param newReservedIndex the last entry that it has reserved memory for
      */
-    public void setOwnVote(boolean checksMemory, boolean isMostlyUsed, boolean lacksMemory, long newReservedIndex) {
+    public void setOwnVote(
+            boolean checksMemory, boolean isMostlyUsed, boolean isFull, boolean lacksMemory, long newReservedIndex) {
         flags = (checksMemory ? MemberFlags.CHECKS_MEMORY : 0)
                 | (isMostlyUsed ? MemberFlags.MEMORY_MOSTLY_USED : 0)
+                | (isFull ? MemberFlags.MEMORY_FULL : 0)
                 | (lacksMemory ? MemberFlags.LACKS_MEMORY : 0);
         reservedIndex = newReservedIndex;
     }
@@ -42,6 +46,11 @@ public final class MemoryVotes {
 
     public boolean hasPeerWithoutMemory() {
         return hasPeerWithFlag(MemberFlags.LACKS_MEMORY);
+    }
+
+    /** Returns the followers without memory for more rows, if this member leads and appends by itself. They get no entry in advance, so they cannot reserve it. */
+    public List<Integer> listFullFollowerIds() {
+        return group.isDelegated() ? List.of() : group.listResponsiveFollowers(MemberFlags.MEMORY_FULL);
     }
 
     /** Returns whether a peer has reserved the next entry without appending it, and so can be waiting for this member's reservation. */

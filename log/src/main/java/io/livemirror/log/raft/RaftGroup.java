@@ -673,6 +673,11 @@ public final class RaftGroup {
         return incarnation;
     }
 
+    /** Returns the responsive followers that have {@code flag}, if this member leads. */
+    List<Integer> listResponsiveFollowers(int flag) {
+        return leadership == null ? List.of() : leadership.listResponsiveFollowers(flag);
+    }
+
     int computeFlags() {
         Delegation current = findDelegation();
         return applicationState.flags

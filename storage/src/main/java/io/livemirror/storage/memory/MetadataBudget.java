@@ -57,11 +57,15 @@ public final class MetadataBudget {
     }
 
     synchronized boolean tryReserve(long byteCount, boolean isAheadOfHorizon) {
-        long marginBytes =
-                limitBytes / RESERVATION_MARGIN_DIVISOR + (isAheadOfHorizon ? limitBytes / HORIZON_MARGIN_DIVISOR : 0);
-        boolean fits = usedBytes.get() + reservedBytes.get() + byteCount <= limitBytes - marginBytes;
+        boolean fits = hasRoomFor(byteCount, isAheadOfHorizon);
         reservedBytes.addAndGet(fits ? byteCount : 0);
         return fits;
+    }
+
+    boolean hasRoomFor(long byteCount, boolean isAheadOfHorizon) {
+        long marginBytes =
+                limitBytes / RESERVATION_MARGIN_DIVISOR + (isAheadOfHorizon ? limitBytes / HORIZON_MARGIN_DIVISOR : 0);
+        return usedBytes.get() + reservedBytes.get() + byteCount <= limitBytes - marginBytes;
     }
 
     boolean isMostlyUsed() {

@@ -61,6 +61,12 @@ public final class MetadataReservation implements AutoCloseable {
         return budget.isMostlyUsed();
     }
 
+    /** Returns whether not even one more file would be reserved. */
+    public boolean isBudgetFull() {
+        return budget.isMostlyUsed()
+                && !budget.hasRoomFor(MetadataBudget.ROW_GROUP_BYTES, isAheadOfHorizon.getAsBoolean());
+    }
+
     /** Releases the batches up to {@code appliedIndex}, whose memory their tables now count. */
     public synchronized void releaseThrough(long appliedIndex) {
         while (!entries.isEmpty() && entries.element().logIndex <= appliedIndex) {

@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.ingest;
 import io.livemirror.log.raft.MemoryVotes;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.storage.memory.MetadataReservation;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a batch out of the log while a replica has no heap for its tables, files and bitmaps, because no restore could open
  * them either. Relays and elections save a batch that any one member has appended. So members wait for each other's
- * reservations before a batch that may add many tables, and after a refusal. For the log thread.
+ * reservations before a batch that may add many tables, and after a refusal. A leader that appends for a connector waits while a follower is full.
+ * For the log thread.
  */
 public final class MemoryAdmission {
     /** The budget's margin holds this many new tables of an epoch, so they wait for no peer. */
@@ -46,6 +48,7 @@ public final class MemoryAdmission {
     private long waitingIndex;
     private long waitStartMicros;
     private long refusalStartMicros = NOT_STARTED;
+    private long followerWaitStartMicros = NOT_STARTED;
     private long shortageEndMicros = Long.MIN_VALUE;
 
     MemoryAdmission(RaftGroup group, LogTail tail, IngestEnvironment environment) {
@@ -101,6 +104,13 @@ public final class MemoryAdmission {
         if (batch.header().getLastSequence() <= tail.getState().progress().sequence()) {
             return true;
         }
+        // A batch without rows can free memory.
+        if (batch.rowCount() > 0 && !votes.listFullFollowerIds().isEmpty()) {
+            followerWaitStartMicros =
+                    Math.min(followerWaitStartMicros, environment.clock().getMicros());
+            return false;
+        }
+        followerWaitStartMicros = NOT_STARTED;
         boolean needsVotes = needsVotes(batch);
         if (needsVotes && awaitsRestores()) {
             return false;
@@ -133,6 +143,7 @@ public final class MemoryAdmission {
         votes.setOwnVote(
                 checksMemory,
                 reservation != null && reservation.isBudgetMostlyUsed(),
+                reservation != null && reservation.isBudgetFull(),
                 refusedBatch != null,
                 reservedIndex);
     }
@@ -173,11 +184,15 @@ public final class MemoryAdmission {
         return hasTimedOut;
     }
 
-    /** Returns null unless a batch has been waiting for the memory of node {@code nodeId} for a while. */
+    /** Returns null unless a batch has been waiting for the memory of this member, which is on {@code nodeId}, or of a follower for a while. */
     public @Nullable String findError(int nodeId) {
-        return refusedBatch != null && environment.clock().getMicros() - refusalStartMicros >= MIN_STALL_MICROS
-                ? "cannot save: node %d has no heap for more tables, files and row bitmaps; raise its memory setting, or add nodes"
-                        .formatted(nodeId)
-                : null;
+        long maxStartMicros = environment.clock().getMicros() - MIN_STALL_MICROS;
+        List<Integer> fullNodeIds = refusedBatch != null && refusalStartMicros <= maxStartMicros
+                ? List.of(nodeId)
+                : followerWaitStartMicros <= maxStartMicros ? votes.listFullFollowerIds() : List.of();
+        return fullNodeIds.isEmpty()
+                ? null
+                : "cannot save: node %d has no heap for more tables, files and row bitmaps; raise its memory setting, or add nodes"
+                        .formatted(fullNodeIds.getFirst());
     }
 }

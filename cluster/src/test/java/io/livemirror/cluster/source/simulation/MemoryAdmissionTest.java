@@ -65,6 +65,30 @@ class MemoryAdmissionTest {
         cluster.waitUntil("the error has ended", () -> cluster.findSourceError(sender.sourceId) == null);
     }
 
+    @Test
+    void connectorWaitsWhileAFollowerLacksMemoryButNotWhileItIsDown() {
+        BulkSender sender = new BulkSender(cluster, true);
+        sender.rowBytes = 8;
+        SimulatedNode follower = cluster.getNode(
+                cluster.getPlacement(sender.sourceId).servingNodeIds().getLast());
+        follower.metadataLimitBytes = LIMIT_BYTES;
+        restartNodes();
+        cluster.waitUntil("the replicas serve", cluster::isSettled);
+        for (int count = 0; count < 500 && sender.isSaved(); count++) {
+            sender.addTransaction(16L * sender.rowBytes);
+            cluster.scheduler.runUntil(sender::isSaved, 20 * Scheduler.SECOND);
+        }
+        assertThat(sender.isSaved()).isFalse();
+        assertThat(cluster.findSourceError(sender.sourceId)).contains("node %d has no heap".formatted(follower.id));
+        assertThat(follower.process.sourceNode.findStore(sender.sourceId)).isNotNull();
+
+        follower.kill();
+        cluster.waitUntil("the transaction is saved", sender::isSaved);
+        follower.metadataLimitBytes = 10 * LIMIT_BYTES;
+        follower.start();
+        sender.checkSaved();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void batchOfManyTablesWaitsWhileOneReplicaLacksMemory(int replicaIndex) {
