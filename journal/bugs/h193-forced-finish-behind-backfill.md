@@ -36,11 +36,22 @@ whoever has read it. The log first saves the transactions before it.
 
 **Rejected.** Writing the state before the catalog would store table ids that may never be committed, and a source that has lost its saved state continues from the newest one.
 
-**Left.** One reading does not order its DDL. The drop is therefore still applied early if a change to that same table needs other DDL of the same reading, such as an added column, or has a generated column
-to evaluate (`forced_finish_loses_drop_read_with_added_column.py`). That script's change also reloads the table, because its columns existed only between two readings. In one of eight runs the load had
-begun when the stream stopped, and `FINISH FORCE` was refused. The drop is also applied early if a session ends in the milliseconds between its update of the catalog and the write of its state. A table with unsaved DDL is reloaded after a promotion or a restart of the server.
+**Fourth fix.** One reading does not order its DDL, so a change that needed any of it, such as an added column, applied its drops too, also those of other tables
+(`forced_finish_loses_drop_read_with_added_column.py`). `SchemaWatcher.tryPrecedeReading` now discards a value only for DDL whose commit the connector has received:
+
+- It first prefetches up to 4 MiB of the stream. If that passes the reading, it applies the reading. If the stream ends first, nothing was applied.
+- Behind a longer backlog, a table follows alone if its Relation message shows the drop, and that drop's transaction is an earlier one or is prefetched whole.
+- Otherwise the table keeps its rows, skips its changes and refuses queries. It is reloaded once the stream has passed the reading, and `FINISH FORCE` names it in a notice.
+  Its saved definition has a row filter that no reading has, so 0.5.0 reloads it too.
+
+A definition with both the added and the dropped columns was not built: it has no form for a dropped table, a reused name or a dropped generated column. A spool of the whole backlog would only move the
+loss to its replay. One transaction of the log up to the reading would save nothing during the backlog.
+
+**Left.** The drop stays if the server is lost in the milliseconds between the receipt of its commit and the save of the transactions before it, or if a session ends between its update of the catalog and the
+write of its state. A table with unsaved DDL is reloaded after a promotion or a restart of the server.
 
 **Tests.** `ForcedFinishTest`, the `forcedFinish` and `newSession` methods of `OnlineChangeSnapshotTest`, and `SourceFailureTest.forcedFinishAfterAPromotionKeepsWhatLaterDdlDrops`. Tests that lock a catalog now turn autovacuum off: one hung
 as it connected, because a backend that rebuilds the relation cache's file opens every cached catalog.
 
-**Cost.** Two timestamps in `validities`. The definitions of a mirror that is behind follow such DDL later, and a current one a heartbeat later. DDL can take one more write of the catalog and of the state.
+**Cost.** Two timestamps in `validities`. The definitions of a mirror that is behind follow such DDL later, and a current one a heartbeat later. DDL can take one more write of the catalog and of the state. Behind a backlog of over 4 MiB, a table is reloaded if it needs
+a new enum label, a new partition or a generated value from the reading of its drop, or if the drop's own transaction writes that much after it.

@@ -8,6 +8,7 @@ import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import io.livemirror.distribution.fixture.TestPostgres;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Set;
 import org.agrona.CloseHelper;
@@ -22,6 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** FINISH FORCE behind DDL that changes rows. A single node keeps the connector's session, whose WAL sender is paused. */
 class ForcedFinishTest {
+    /** The WAL sender stops at this row while {@code pg_ts_dict} is locked. */
+    private static final String BLOCKING_INSERT = "INSERT INTO pause VALUES (0, 'simple')";
+
+    /** It exceeds the messages that the connector prefetches, and its second transaction makes the first visible. */
+    private static final String BACKLOG_INSERT =
+            "BEGIN; INSERT INTO pause VALUES (1); COMMIT; INSERT INTO pause SELECT n, NULL, repeat('x', 1000) FROM generate_series(2, 6000) n";
+
     private static TestPostgres postgres;
     private static TestCluster cluster;
     private static int shardCount;
@@ -191,6 +199,100 @@ class ForcedFinishTest {
             cluster.execute("ALTER SOURCE %s FINISH FORCE".formatted(shard.name()));
         }
         assertThat(cluster.queryRows("TABLE item ORDER BY 1")).containsExactly("1|10", "11|20");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "ALTER TABLE item ADD note text; INSERT INTO item VALUES (2, 20, NULL) | ALTER TABLE item DROP amount",
+                "ALTER TABLE pause DROP body; INSERT INTO pause VALUES (-1) | ALTER TABLE item DROP amount",
+                "BEGIN; ALTER TABLE item DROP amount; INSERT INTO item VALUES (2) | COMMIT"
+            })
+    void streamThatEndsAfterAChangeThatNeedsTheDropsReadingKeepsTheValues(String script, String laterScript)
+            throws Exception {
+        runInOneReading(script, BLOCKING_INSERT, laterScript);
+        try (Connection blocker = shard.connect()) {
+            Sql.execute(blocker, "BEGIN; LOCK pg_ts_dict");
+            signalSender("CONT");
+            waitUntil(() -> assertThat(
+                            shard.queryRows("SELECT wait_event FROM pg_stat_activity WHERE pid = " + senderPid))
+                    .containsExactly("relation"));
+            cluster.execute("ALTER SOURCE %s FINISH FORCE".formatted(shard.name()));
+        }
+        assertThat(cluster.queryRows("TABLE item ORDER BY 1")).containsExactly("1|10", "11|10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE item DROP amount", "DROP TABLE item"})
+    void tableThatSkipsChangesDuringABacklogKeepsItsValuesUntilItIsAccepted(String ddl) throws Exception {
+        runInOneReading(
+                "ALTER TABLE item ADD note text; INSERT INTO item VALUES (2, 20, NULL)",
+                BACKLOG_INSERT,
+                BLOCKING_INSERT,
+                ddl);
+        try (Connection blocker = shard.connect()) {
+            Sql.execute(blocker, "BEGIN; LOCK pg_ts_dict");
+            signalSender("CONT");
+            waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM pause WHERE id = 1"))
+                    .isNotEmpty());
+            cluster.execute("ALTER SOURCE %s FINISH FORCE".formatted(shard.name()));
+        }
+        assertThatThrownBy(() -> cluster.queryRows("TABLE item")).hasMessageContaining("accepts them");
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+        assertThat(cluster.queryRows("TABLE item ORDER BY 1")).containsExactly("1|10", "11|10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tableThatSkipsChangesIsReloadedOnceTheStreamHasPassedTheDrop(boolean reconnects) throws Exception {
+        runInOneReading(
+                "ALTER TABLE item ADD note text; INSERT INTO item VALUES (2, 20, 'a')",
+                BACKLOG_INSERT,
+                BLOCKING_INSERT,
+                "ALTER TABLE item DROP amount, DROP note");
+        try (Connection blocker = shard.connect()) {
+            Sql.execute(blocker, "BEGIN; LOCK pg_ts_dict");
+            signalSender("CONT");
+            waitUntil(() -> assertThat(cluster.queryRows("SELECT id FROM pause WHERE id = 1"))
+                    .isNotEmpty());
+            assertThatThrownBy(() -> cluster.queryRows("SET statement_timeout = '1s'; SELECT id FROM item"))
+                    .isInstanceOf(SQLException.class);
+            if (reconnects) {
+                shard.execute("SELECT pg_terminate_backend(%s)".formatted(senderPid));
+            }
+        }
+        waitUntil(() -> cluster.execute(shard.formatBarrier() + "; TABLE item"));
+        assertThat(cluster.queryRows("TABLE item ORDER BY 1")).containsExactly("1", "2", "11");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "ALTER TABLE item DROP amount; INSERT INTO item VALUES (2) | SELECT",
+                "ALTER TABLE item DROP amount | INSERT INTO item VALUES (2); INSERT INTO pause SELECT -n, NULL, repeat('x', 1000) FROM generate_series(1, 6000) n"
+            })
+    void dropBeforeABacklogNeedsNoReload(String ddl, String script) throws Exception {
+        runInOneReading(ddl, script, BACKLOG_INSERT, "ALTER TABLE pause DROP body");
+        try (Connection writer = shard.connect()) {
+            // A load would wait for this transaction.
+            Sql.execute(writer, "BEGIN; SELECT pg_current_xact_id()");
+            signalSender("CONT");
+            cluster.execute(shard.formatBarrier() + "; SELECT snapshot_timestamp()");
+            assertThat(cluster.queryRows("TABLE item ORDER BY 1")).containsExactly("1", "2", "11");
+        }
+    }
+
+    /** Runs {@code scripts} while the connector cannot read the catalog. */
+    private void runInOneReading(String... scripts) throws Exception {
+        try (Connection writer = shard.connect();
+                Connection readingBlocker = shard.connect()) {
+            Sql.execute(readingBlocker, "BEGIN; LOCK pg_enum");
+            for (String script : scripts) {
+                Sql.execute(writer, script);
+            }
+        }
     }
 
     /** The mirror skips a change to a partition that it knows is dropped, and cannot tell which transaction has the DDL. */

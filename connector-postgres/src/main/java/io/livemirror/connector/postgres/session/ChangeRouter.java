@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.WeakHashMap;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -87,9 +88,11 @@ final class ChangeRouter {
         boolean hasUnknownLabel = !hasKnownLabels(relation, xid, type, message);
         if (hasUnknownLabel) {
             // A new enum value does not repeat the Relation message.
-            watcher.includeRelation(relation, xid, () -> hasKnownLabels(relation, xid, type, message));
-            if (!hasKnownLabels(relation, xid, type, message)) {
-                watcher.includeTransaction(xid);
+            BooleanSupplier condition = () -> hasKnownLabels(relation, xid, type, message);
+            watcher.includeRelation(relation, xid, condition, messages);
+            if (!condition.getAsBoolean()) {
+                watcher.waitForReading(xid);
+                watcher.includeRelation(relation, xid, condition, messages);
             }
             hasUnknownLabel = !hasKnownLabels(relation, xid, type, message);
         }
@@ -175,9 +178,9 @@ final class ChangeRouter {
         }
         if (!relation.isChecked) {
             // The source repeats the Relation message after any DDL on the table, also DDL that keeps its shape.
-            watcher.includeRelation(relation, xid, () -> true);
+            watcher.includeRelation(relation, xid, () -> true, messages);
             relation.checkDefinition(tables, watcher, xid);
-            Map<Integer, Map<Integer, String>> transientNames = relation.findTransientNames(tables, watcher, xid);
+            Map<Integer, Map<Integer, String>> transientNames = relation.findTransientNames(tables, watcher, xid, null);
             if (!transientNames.isEmpty()) {
                 tables.recordTransientNames(transientNames);
                 watcher.followMirroredTables();

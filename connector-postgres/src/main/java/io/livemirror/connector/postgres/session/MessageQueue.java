@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The messages of the replication stream, with a view of those that follow the current one. */
 final class MessageQueue {
@@ -13,6 +14,8 @@ final class MessageQueue {
     private static final int MAX_BYTE_COUNT = 4 << 20;
     /** A heartbeat that arrives sooner is part of a backlog, so reading on adds no lag. */
     private static final long MIN_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
     private final ReplicationStream stream;
     private final Queue<ByteBuffer> messages = new ArrayDeque<>();
@@ -45,6 +48,40 @@ final class MessageQueue {
                     || byteCount >= MAX_BYTE_COUNT
                     || (message.get(message.position()) == 'M' && System.nanoTime() - startNanos > MIN_READ_NANOS);
         }
-        return messages;
+        return messages.size() <= MAX_MESSAGE_COUNT
+                ? messages
+                : messages.stream().limit(MAX_MESSAGE_COUNT).toList();
+    }
+
+    /** Blocks until the queue has the current transaction's commit. Returns false if that exceeds its capacity. */
+    boolean prefetchCommit() throws SQLException {
+        return prefetchUntil(message -> message.get(message.position()) == 'C');
+    }
+
+    /** Blocks until the queue has every transaction that has committed before {@code lsn}. Returns false if that exceeds its capacity. */
+    boolean prefetchThrough(long lsn) throws SQLException {
+        return prefetchUntil(message -> switch (message.get(message.position())) {
+            case 'B' -> message.getLong(message.position() + 1) >= lsn;
+            case 'M' -> message.getLong(message.position() + 2) > lsn;
+            default -> false;
+        });
+    }
+
+    private boolean prefetchUntil(Predicate<ByteBuffer> condition) throws SQLException {
+        if (messages.stream().anyMatch(condition)) {
+            return true;
+        }
+        long byteCount = messages.stream()
+                .mapToLong(message -> message.remaining() + MESSAGE_OVERHEAD_BYTES)
+                .sum();
+        while (byteCount < MAX_BYTE_COUNT) {
+            ByteBuffer message = stream.readMessage();
+            messages.add(message);
+            if (condition.test(message)) {
+                return true;
+            }
+            byteCount += message.remaining() + MESSAGE_OVERHEAD_BYTES;
+        }
+        return false;
     }
 }

@@ -12,9 +12,11 @@ import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.TableLocks;
 import io.livemirror.connector.postgres.source.TransientMemberDetector;
 import io.livemirror.connector.postgres.source.XidSnapshot;
+import io.livemirror.connector.runtime.schema.AffectedTables;
 import io.livemirror.connector.runtime.schema.MappingState;
 import io.livemirror.connector.runtime.schema.MemberSizes;
 import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;
 import io.livemirror.connector.runtime.session.RevertibleDdl;
 import io.livemirror.connector.runtime.session.SessionScope;
@@ -39,7 +41,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,9 +85,12 @@ final class SchemaWatcher {
 
     /**
      * The readings, from one that can discard stored values on, which the stream has not passed. It can end before their DDL, and
-     * FINISH FORCE could not restore those values. So each waits until the stream has passed it, or has a change that needs it.
+     * FINISH FORCE could not restore those values. So each waits until the stream has passed it; see {@link #tryPrecedeReading}.
      */
     private final Deque<Reading> deferredReadings = new ArrayDeque<>();
+
+    /** The transient names in the skipped changes, for the first deferred reading. */
+    private final Map<Integer, Map<Integer, String>> deferredNames = new HashMap<>();
 
     /** The number of deferred readings that were applied since the last published heartbeat. */
     private int unpublishedReadingCount;
@@ -219,18 +226,16 @@ final class SchemaWatcher {
         return !deferredReadings.isEmpty();
     }
 
-    /** Follows the DDL of transaction {@code xid} and all earlier ones. The caller holds the lock. */
-    void includeTransaction(int xid) throws SQLException, InterruptedException {
-        if (!includesTransaction(applied, xid)) {
-            applyReading(checkCatalog(xid), false);
-        }
+    /** Waits until a reading has the DDL of transaction {@code xid} and all earlier ones. The caller holds the lock. */
+    void waitForReading(int xid) throws SQLException, InterruptedException {
+        checkCatalog(xid);
     }
 
     /**
      * Follows the DDL that the mappings need for the changes of {@code relation} from transaction {@code xid} on, and for {@code
-     * condition}. The caller holds the lock.
+     * condition}. {@code messages} follow the change. The caller holds the lock.
      */
-    void includeRelation(StreamedRelation relation, int xid, BooleanSupplier condition)
+    void includeRelation(StreamedRelation relation, int xid, BooleanSupplier condition, MessageQueue messages)
             throws SQLException, IOException, InterruptedException {
         long revision = tables.getRevision();
         while (!includesTransaction(applied, xid)) {
@@ -242,11 +247,7 @@ final class SchemaWatcher {
                 }
             }
             Reading next = deferredReadings.getFirst();
-            if (next.includesTransaction(xid)
-                    && (canPrecede(relation, condition, next)
-                            || (!tables.mayDiscardValues(next.publication, relation.oid)
-                                    && tryApplyPart(next, tables.getMappings(), false)
-                                    && canPrecede(relation, condition, next)))) {
+            if (next.includesTransaction(xid) && tryPrecedeReading(next, relation, xid, condition, messages)) {
                 break;
             }
             applyReading(next, false);
@@ -254,6 +255,67 @@ final class SchemaWatcher {
         if (tables.getRevision() != revision) {
             tables.storeUnsavedState();
         }
+    }
+
+    /**
+     * Prepares the mappings for a change that precedes the deferred reading {@code next}, without discarding a value for DDL that the
+     * connector has not received. Returns false if it has received all such DDL of {@code next}, which must then be applied.
+     */
+    private boolean tryPrecedeReading(
+            Reading next, StreamedRelation relation, int xid, BooleanSupplier condition, MessageQueue messages)
+            throws SQLException {
+        if (canPrecede(relation, condition, next)
+                || (!tables.mayDiscardValues(next.publication, relation.oid)
+                        && tryApplyPart(next, tables.getMappings(), false)
+                        && canPrecede(relation, condition, next))) {
+            return true;
+        }
+        if (!tables.mayDiscardValues(next.publication) || messages.prefetchThrough(next.publication.version().lsn())) {
+            return false;
+        }
+        Map<String, TableMapping> retained = tables.getMappings();
+        boolean hasReceivedDdl = false;
+        for (FollowedTable table : tables.findTables(relation.oid)) {
+            if (hasReceivedDdl(table.getMapping(), next, relation, xid, messages)) {
+                hasReceivedDdl |= retained.values().remove(table.getMapping());
+            }
+        }
+        if (!hasReceivedDdl || !tryApplyPart(next, retained, false) || !canPrecede(relation, condition, next)) {
+            skipChanges(relation, xid, next.publication);
+        }
+        return true;
+    }
+
+    /** Returns whether the connector has received the commit of the DDL that {@code next} has for the columns of {@code mapping}. */
+    private boolean hasReceivedDdl(TableMapping mapping, Reading next, StreamedRelation relation, int xid, MessageQueue messages)
+            throws SQLException {
+        PublishedTable later = AffectedTables.mapTablesByOid(next.publication).get(mapping.source().oid());
+        if (later == null || !relation.describesLaterTable(mapping, later)) {
+            return false;
+        }
+        ColumnHistory history = readColumnHistory(later.oid());
+        return messages.prefetchCommit()
+                || mapping.source().columns().stream()
+                        .allMatch(column -> later.findColumn(column.number()) != null
+                                || history.isDroppedByOlderTransaction(column.number(), xid));
+    }
+
+    /** Stops the changes to the tables that include {@code relation} now or in {@code later}. They keep their rows until it reloads them. */
+    private void skipChanges(StreamedRelation relation, int xid, Publication later) throws SQLException {
+        deferredNames.putAll(relation.findTransientNames(tables, this, xid, later));
+        Publication current = getAppliedPublication();
+        Set<Integer> oids = Stream.of(current, later)
+                .flatMap(publication -> publication.tables().stream())
+                .filter(table -> table.hasRelation(relation.oid))
+                .map(PublishedTable::oid)
+                .collect(Collectors.toSet());
+        UnaryOperator<PublishedTable> marker = table -> table.oid() == relation.oid || oids.contains(table.oid()) ? table.withSkippedChanges() : table;
+        Publication part = new Publication(
+                current.tables().stream().map(marker).toList(),
+                current.partitions().stream().map(marker).toList(),
+                current.defaultsByOid(),
+                current.version());
+        applyReading(new Reading(Objects.requireNonNull(applied).number, part, true), false);
     }
 
     private boolean canPrecede(StreamedRelation relation, BooleanSupplier condition, Reading next) throws SQLException {
@@ -498,7 +560,8 @@ final class SchemaWatcher {
         while (!deferredReadings.isEmpty() && deferredReadings.getFirst().number < reading.number) {
             applyReading(deferredReadings.getFirst(), false);
         }
-        if (deferredReadings.removeIf(deferred -> deferred.number == reading.number)) {
+        boolean wasDeferred = deferredReadings.removeIf(deferred -> deferred.number == reading.number);
+        if (wasDeferred) {
             unpublishedReadingCount++;
             tables.saveChangesBefore(reading.publication);
         }
@@ -531,6 +594,10 @@ final class SchemaWatcher {
             verified = DefaultSampler.verifyDefaults(connection, reading.publication, tables.getSourceTablesByOid());
         }
         tables.reconcileTables(verified, measureMembers(reading.publication), isStreamCurrent, isAhead);
+        if (wasDeferred && !deferredNames.isEmpty()) {
+            tables.recordTransientNames(Map.copyOf(deferredNames));
+            deferredNames.clear();
+        }
     }
 
     /** ATTACH PARTITION adds rows without sending them, and TRUNCATE can remove them so. A file without a page has none. */

@@ -17,7 +17,6 @@ import io.livemirror.core.schema.TableSchema;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,7 +97,7 @@ final class StreamedRelation {
         for (PublishedTable table : later.tables()) {
             PublishedTable known = knownTables.get(table.oid());
             // The load of a new table has its changes so far.
-            if (Arrays.stream(table.listRelationOids()).anyMatch(member -> (int) member == oid)
+            if (table.hasRelation(oid)
                     && (known == null
                             ? table.isParent()
                             : (known.isParent() || table.isParent()) && !hasSameMembers(known, table))) {
@@ -127,6 +126,15 @@ final class StreamedRelation {
         return true;
     }
 
+    /** Returns whether the message shows the definition that {@code later} has for the table of {@code mapping}, and no earlier one. */
+    boolean describesLaterTable(TableMapping mapping, PublishedTable later) {
+        Layout layout = mapping.findLayout(shape);
+        return later.formatName().equals(mapping.source().formatName())
+                && (layout == null || !layout.hasDroppedColumn(later))
+                && Layout.listCurrent(later).stream()
+                        .anyMatch(current -> current.shape().equals(shape));
+    }
+
     private static boolean hasSameMembers(PublishedTable first, PublishedTable second) {
         return first.hierarchy().members().equals(second.hierarchy().members())
                 && first.fileNodes().equals(second.fileNodes());
@@ -138,15 +146,20 @@ final class StreamedRelation {
                 && layout.mayDescribeLaterColumns(table, watcher.readColumnHistory(table.oid())::hasKeptNameSinceDrop);
     }
 
-    /** Returns, by table OID and {@code attnum}, the names that the message shows for columns and that no reading saw. */
-    Map<Integer, Map<Integer, String>> findTransientNames(FollowedTables tables, SchemaWatcher watcher, int xid)
-            throws SQLException {
+    /**
+     * Returns, by table OID and {@code attnum}, the names that the message shows for columns and that no reading saw. {@code later} is the
+     * reading with transaction {@code xid}, or null if the mappings have that.
+     */
+    Map<Integer, Map<Integer, String>> findTransientNames(
+            FollowedTables tables, SchemaWatcher watcher, int xid, @Nullable Publication later) throws SQLException {
         Map<Integer, Map<Integer, String>> namesByOid = new HashMap<>();
         for (Target target : getTargets(tables)) {
             TableMapping mapping = target.table.getMapping();
-            PublishedTable source = mapping.source();
+            PublishedTable source = later == null
+                    ? mapping.source()
+                    : AffectedTables.mapTablesByOid(later).get(mapping.source().oid());
             // A member has column numbers of its own.
-            if (target.decoder == null && source.oid() == oid) {
+            if ((target.decoder == null || later != null) && source != null && source.oid() == oid) {
                 namesByOid.put(
                         oid,
                         watcher.readColumnHistory(oid)

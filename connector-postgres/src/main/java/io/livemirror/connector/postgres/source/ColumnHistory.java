@@ -111,6 +111,12 @@ public final class ColumnHistory {
         return names;
     }
 
+    /** Returns whether the column {@code number} is dropped, and provably not by transaction {@code xid}, whose subtransactions have later ids. */
+    public boolean isDroppedByOlderTransaction(int number, int xid) {
+        Command command = commandsByNumber.get(number);
+        return command != null && command.isDrop && (int) command.xid - xid < 0;
+    }
+
     private boolean isDroppedByFirstCommand(int number, int xid) {
         Command command = commandsByNumber.get(number);
         return command != null

@@ -116,7 +116,8 @@ public final class AffectedTables {
     }
 
     private static boolean keepsColumns(PublishedTable previous, PublishedTable current) {
-        return previous.keyNames().equals(current.keyNames())
+        return !previous.skipsChanges()
+                && previous.keyNames().equals(current.keyNames())
                 && previous.columns().stream().allMatch(old -> {
                     PublishedColumn column = current.findColumn(old.number());
                     return column != null && TypeWidening.isWidening(old.type(), column.type());

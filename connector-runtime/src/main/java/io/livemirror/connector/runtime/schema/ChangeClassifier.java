@@ -47,8 +47,11 @@ final class ChangeClassifier {
     /** Returns null if no reload is needed. */
     @Nullable
     String findReloadCause() {
-        if (previous.equals(current)) {
+        if (previous.equals(current) || current.skipsChanges()) {
             return null;
+        }
+        if (previous.skipsChanges()) {
+            return "the stream skipped changes that needed DDL which it had not reached";
         }
         if (!previous.membership().equals(current.membership()) || previous.rowFilterOid() != current.rowFilterOid()) {
             return "its publication changed";

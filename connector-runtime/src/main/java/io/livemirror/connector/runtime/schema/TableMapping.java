@@ -47,7 +47,7 @@ public record TableMapping(
     /** A shape, and the table's column number for each of its columns, or 0 for one that only a child has. */
     public record Layout(RowShape shape, List<Integer> columnNumbers) {
         /** Returns the layouts that the stream carries under the definition {@code table}. */
-        static List<Layout> listCurrent(PublishedTable table) {
+        public static List<Layout> listCurrent(PublishedTable table) {
             Map<String, Integer> numbers =
                     table.columns().stream().collect(Collectors.toMap(PublishedColumn::name, PublishedColumn::number));
             return Stream.concat(Stream.of(table.getStreamedShape()), table.hierarchy().shapes().stream())

@@ -669,6 +669,7 @@ public final class FollowedTables {
                     return table != null
                             && mapping.tableId() == table.mapping.tableId()
                             && mapping.isLoaded() == table.mapping.isLoaded()
+                            && !mapping.source().skipsChanges()
                             && mapping.purges().equals(table.mapping.purges())
                             && entry.getValue().fills().isEmpty();
                 });
@@ -775,7 +776,10 @@ public final class FollowedTables {
             table.schema = findSchema(catalog, mapping.tableId());
             table.columnProblem = findColumnProblem(catalog, mapping.tableId());
             tablesByName.put(name, table);
-            if (table.schema != null && mapping.problem() == null) {
+            if (mapping.source().skipsChanges()) {
+                // An earlier guard can have refused only the scans of single columns.
+                guardedPublication = null;
+            } else if (table.schema != null && mapping.problem() == null) {
                 mapping.source()
                         .getStreamedOids()
                         .forEach(oid -> tablesByOid

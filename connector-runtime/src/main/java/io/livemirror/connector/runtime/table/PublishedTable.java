@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyNames the columns of its replica identity
  * @param keyProblem why the changes of the table or of a member cannot be followed and how to fix that, or null
- * @param rowFilterOid the {@code pg_publication_rel} row that has its row filter, or 0
+ * @param rowFilterOid the {@code pg_publication_rel} row that has its row filter, or 0; see {@link #withSkippedChanges}
  * @param membership identifies the catalog rows through which it is published
  * @param fileNodes by relation OID, of the table or of each leaf partition; a rewrite changes one
  * @param versions by name, the identity of each catalog row that DDL replaces for good, even if later DDL undoes its effect
@@ -48,6 +48,8 @@ public record PublishedTable(
         int maxColumnNumber) {
     /** Lower ids stand for tables that were read in another database. */
     public static final int FIRST_USER_OID = 16384;
+
+    private static final long SKIPPED_CHANGES_FILTER_OID = -1;
 
     public PublishedTable {
         // Earlier versions of the stored state lack these.
@@ -109,6 +111,38 @@ public record PublishedTable(
                 unpublishedNames,
                 hierarchy,
                 maxColumnNumber);
+    }
+
+    /**
+     * Returns the definition of a table that keeps its mirrored rows and receives no change. It has a filter that no reading has, so every
+     * release reloads the table when it follows one.
+     */
+    public PublishedTable withSkippedChanges() {
+        return new PublishedTable(
+                oid,
+                schemaName,
+                name,
+                isPartitioned,
+                columns,
+                keyNames,
+                keyProblem,
+                SKIPPED_CHANGES_FILTER_OID,
+                membership,
+                fileNodes,
+                versions,
+                hasUnexplainedFile,
+                unpublishedNames,
+                hierarchy,
+                maxColumnNumber);
+    }
+
+    public boolean skipsChanges() {
+        return rowFilterOid == SKIPPED_CHANGES_FILTER_OID;
+    }
+
+    /** Returns whether the relation {@code relationOid} is the table or one of its members. */
+    public boolean hasRelation(int relationOid) {
+        return oid == relationOid || hierarchy.members().containsKey(Integer.toUnsignedLong(relationOid));
     }
 
     /** Returns the quoted, qualified name. */
