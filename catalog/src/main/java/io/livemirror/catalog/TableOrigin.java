@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * @param unknownDefaults by the id of a column whose value is unknown in the rows of a source that lacks it, the finished sources for
  *     which RELOAD TABLE has accepted NULL; empty below feature level 4
  * @param unexchangedSourceIds the sources that have yet to repeat another's exchange of this table's name; empty below feature level 4
+ * @param pendingLabelRenames by the id of an enum column, the new label of each value that only some sources have renamed, by its former
+ *     label; empty below feature level 4
  */
 public record TableOrigin(
         List<Group> groups,
@@ -61,13 +63,14 @@ public record TableOrigin(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> outdatedTypeColumnIds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> columnAliases,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Set<Integer>> unknownDefaults,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> unexchangedSourceIds) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> unexchangedSourceIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<String, String>> pendingLabelRenames) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
     public static final TableOrigin EMPTY = new TableOrigin(
             List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(), Map.of(),
-            Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), Set.of(), Map.of(), Map.of(), Set.of());
+            Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), Set.of(), Map.of(), Map.of(), Set.of(), Map.of());
 
     public TableOrigin {
         replacements = Objects.requireNonNullElse(replacements, Map.of());
@@ -80,6 +83,7 @@ public record TableOrigin(
         columnAliases = Objects.requireNonNullElse(columnAliases, Map.of());
         unknownDefaults = Objects.requireNonNullElse(unknownDefaults, Map.of());
         unexchangedSourceIds = Objects.requireNonNullElse(unexchangedSourceIds, Set.of());
+        pendingLabelRenames = Objects.requireNonNullElse(pendingLabelRenames, Map.of());
     }
 
     /** The sources that have one binding. */
@@ -106,6 +110,7 @@ public record TableOrigin(
         public final Map<String, String> columnAliases;
         public final Map<Integer, Set<Integer>> unknownDefaults;
         public final Set<Integer> unexchangedSourceIds;
+        public final Map<Integer, Map<String, String>> pendingLabelRenames;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -129,6 +134,7 @@ public record TableOrigin(
             columnAliases = new HashMap<>(origin.columnAliases);
             unknownDefaults = new HashMap<>(origin.unknownDefaults);
             unexchangedSourceIds = new HashSet<>(origin.unexchangedSourceIds);
+            pendingLabelRenames = new HashMap<>(origin.pendingLabelRenames);
             Set<Integer> sourceIds = catalog.sources().keySet();
             bindings.keySet().retainAll(sourceIds);
             revertMicros.keySet().retainAll(sourceIds);
@@ -179,7 +185,8 @@ public record TableOrigin(
                     Set.copyOf(outdatedTypeColumnIds),
                     Map.copyOf(columnAliases),
                     Map.copyOf(unknownDefaults),
-                    Set.copyOf(unexchangedSourceIds));
+                    Set.copyOf(unexchangedSourceIds),
+                    Map.copyOf(pendingLabelRenames));
         }
     }
 

@@ -13,6 +13,7 @@ import io.livemirror.core.vector.Batch;
 import io.livemirror.definition.ddl.CatalogChange;
 import io.livemirror.definition.ddl.DefinitionCompiler;
 import io.livemirror.definition.ddl.OutdatedCheckException;
+import io.livemirror.definition.ddl.ReusedLabels;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.sql.ast.DefinitionStatement;
 import io.livemirror.sql.ast.ParsedStatement;
@@ -192,7 +193,9 @@ final class WriteExecutor {
             state.transaction.addDefinition(change, state::sendNotice);
             return change.commandTag();
         }
-        try (RowSource rows = queries.startQuery(query, portal.parameters, columns)) {
+        QueryRunner.Execution execution = queries.startExecution(query, portal.parameters, columns);
+        try (RowSource rows = execution.rows()) {
+            requireStorableLabels(table, execution.plan());
             state.reportSnapshot(rows.getSnapshotMicros(), true);
             state.transaction.addDefinition(change, state::sendNotice);
             state.transaction.interruptDefinitions();
@@ -214,6 +217,7 @@ final class WriteExecutor {
             execution = queries.startExecution(query, portal.parameters, null);
         }
         try (RowSource rows = execution.rows()) {
+            requireStorableLabels(bound.table, execution.plan());
             state.reportSnapshot(rows.getSnapshotMicros(), true);
             List<ColumnSchema> columns = createTranslator(bound.table)
                     .resolveColumns(insert.columnNames())
@@ -259,9 +263,20 @@ final class WriteExecutor {
                 queries.startExecution(prepareQuery(portal, bound.query), portal.parameters, null);
         try (RowSource rows = execution.rows();
                 TableWrite write = new TableWrite(state, execution.plan().catalog(), bound.table, bound.privileges)) {
+            requireStorableLabels(bound.table, execution.plan());
             state.reportSnapshot(rows.getSnapshotMicros(), true);
             write.applyActions(rows, statement instanceof WriteStatement.Merge);
             return write.finishWrite();
+        }
+    }
+
+    /** A temporary table follows no rename, and a materialized view only shows its query's last result. */
+    private static void requireStorableLabels(WritableTable table, QueryRunner.Plan plan) {
+        if (!table.isTemporary() && !table.isMaterializedView()) {
+            ReusedLabels.requireStorableLabels(
+                    plan.committedCatalog(),
+                    plan.query().reads(),
+                    plan.query().columns().stream().map(Column::type).toList());
         }
     }
 

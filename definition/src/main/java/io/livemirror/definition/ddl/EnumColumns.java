@@ -5,6 +5,7 @@ import io.livemirror.catalog.LabelMap;
 import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.relation.KnownEnums;
@@ -35,6 +36,9 @@ public final class EnumColumns {
     /** The migrations from a definition that no active source has any more. */
     private final List<Migration> lastMigrations;
 
+    /** By a former merged type, its successor if a source has just reused one of its labels. */
+    private final Map<EnumType, Successor> reuseSuccessors = new HashMap<>();
+
     private final List<Migration> migrations;
     private final boolean canRename;
 
@@ -44,12 +48,32 @@ public final class EnumColumns {
         canRename = catalog.features().hasLevel4();
         previousTypes = listMirroredTypes(before);
         mirroredTypes = listMirroredTypes(catalog);
+        catalog.tables().values().forEach(table -> addReuseSuccessors(before, catalog, table.schema()));
         Set<EnumType> leftTypes = listSourceTypes(before);
         leftTypes.removeAll(listSourceTypes(catalog));
         lastMigrations = migrations.stream()
                 .filter(migration ->
                         leftTypes.contains(migration.previous) && (canRename || migration.renamedLabels.isEmpty()))
                 .toList();
+    }
+
+    /** A column that was created during a rename has the value under both labels, so it must follow before one means another value. */
+    private void addReuseSuccessors(Catalog before, Catalog catalog, TableSchema table) {
+        TableSchema previous = before.findTableSchema(table.id());
+        for (ColumnSchema column : table.columns()) {
+            Map<String, String> renames = new HashMap<>(ReusedLabels.findRenames(catalog, table.id(), column.id()));
+            renames.keySet()
+                    .removeAll(ReusedLabels.findRenames(before, table.id(), column.id())
+                            .keySet());
+            int index = previous == null || renames.isEmpty() ? -1 : previous.findColumnIndex(column.id());
+            if (previous != null
+                    && index >= 0
+                    && previous.columns().get(index).type().details() instanceof EnumType merged
+                    && column.type().details() instanceof EnumType type
+                    && merged.getLabels().containsAll(renames.values())) {
+                reuseSuccessors.put(merged, new Successor(type, renames));
+            }
+        }
     }
 
     private static Set<EnumType> listSourceTypes(Catalog catalog) {
@@ -76,7 +100,9 @@ public final class EnumColumns {
     public WritableTable followEnums(WritableTable table) {
         WritableTable followed = table;
         for (ColumnSchema column : table.getSchema().columns()) {
-            if (column.type().details() instanceof EnumType type && !mirroredTypes.contains(type)) {
+            if (column.type().details() instanceof EnumType type && reuseSuccessors.containsKey(type)) {
+                followed = redefineColumn(followed, column, reuseSuccessors.get(type));
+            } else if (column.type().details() instanceof EnumType type && !mirroredTypes.contains(type)) {
                 List<Successor> successors = mirroredTypes.stream()
                         .flatMap(candidate -> Stream.ofNullable(tryFollow(type, candidate)))
                         .toList();
@@ -106,18 +132,16 @@ public final class EnumColumns {
         }
         Map<String, String> renamedLabels = new HashMap<>(migration.renamedLabels);
         renamedLabels.keySet().retainAll(type.getLabels());
-        // Another shard's migration can have applied the same rename to the column.
-        if (!renamedLabels.isEmpty() && !migration.previous.equals(type)) {
-            return null;
-        }
         // A new label that only another shard has can be a renamed value.
         if (!candidate.getLabels().stream()
                 .allMatch(label -> type.getLabels().contains(label)
                         || migration.current.getLabels().contains(label))) {
             return null;
         }
-        // Until the last shard has migrated, the mirrored column has the former labels too.
-        if (!candidate.equals(migration.current)
+        // Until the last shard has migrated, the mirrored column has the former labels too. If one is reused, another
+        // shard's migration
+        // can have applied the same rename to the column.
+        if (!(candidate.equals(migration.current) && migration.previous.equals(type))
                 && candidate.getLabels().stream().anyMatch(renamedLabels::containsKey)) {
             return null;
         }

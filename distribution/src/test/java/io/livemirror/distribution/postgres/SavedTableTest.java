@@ -9,6 +9,8 @@ import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Writable tables and materialized views whose column types come from a source. */
@@ -131,6 +133,46 @@ class SavedTableTest extends TwoShardTestBase {
         cluster.execute("INSERT INTO w.saved (id, status) VALUES (3, 'done')");
         migrateShard(shards.getLast(), reuseDone + "; ALTER TYPE status ADD VALUE 'lost'");
         assertThat(cluster.queryRows(SAVED_LABELS)).containsExactly("1|new", "2|delivered", "3|done");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void labelWithTwoMeaningsIsNotStoredUntilTheLastShardHasRenamedIt(boolean isOneTransaction) throws Exception {
+        mirrorShards(CREATE_PARCELS);
+        cluster.execute(SAVE_PARCELS);
+        migrateShard(
+                shard,
+                isOneTransaction ? new String[] {RENAME_DONE + ";" + ADD_DONE} : new String[] {RENAME_DONE, ADD_DONE});
+        migrateShard(shard, "INSERT INTO parcel VALUES (9, 'done')");
+        String insert = "INSERT INTO w.saved SELECT * FROM parcel WHERE id = 9";
+        for (String sql : List.of(
+                insert,
+                "CREATE TABLE w.copy AS SELECT history FROM parcel",
+                "UPDATE w.saved s SET status = p.status FROM parcel p WHERE p.id = 9",
+                "MERGE INTO w.saved s USING parcel p ON s.id = p.id WHEN NOT MATCHED THEN INSERT VALUES (p.id, p.status)")) {
+            assertThatThrownBy(() -> cluster.execute(sql))
+                    .hasMessageContainingAll("\"done\"", "migrate the other sources");
+        }
+        cluster.execute("""
+                CREATE TABLE w.labels AS SELECT status::text FROM parcel; CREATE MATERIALIZED VIEW w.result AS TABLE parcel;
+                CREATE TEMP TABLE own AS TABLE parcel; INSERT INTO w.saved SELECT id + 1, 'new' FROM parcel WHERE id = 9;
+                DELETE FROM w.saved s USING parcel p WHERE s.id = p.id + 1 AND p.id = 9 AND p.status = 'done'""");
+        migrateShard(second, RENAME_DONE, ADD_DONE);
+        cluster.execute(insert);
+        assertThat(cluster.queryRows(SAVED_LABELS)).containsExactly("1|new", "2|delivered", "9|done");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tableThatIsCreatedDuringARenameFollowsIt(boolean reusesLabelEarly) throws Exception {
+        mirrorShards(CREATE_PARCELS);
+        migrateShard(shard, RENAME_DONE);
+        cluster.execute("CREATE SCHEMA w AUTHORIZATION livemirror; CREATE TABLE w.saved AS TABLE parcel");
+        migrateShard(reusesLabelEarly ? shard : second, reusesLabelEarly ? ADD_DONE : RENAME_DONE);
+        migrateShard(reusesLabelEarly ? second : shard, reusesLabelEarly ? RENAME_DONE : ADD_DONE);
+        migrateShard(second, ADD_DONE);
+        assertThat(cluster.queryRows(SAVED_LABELS)).containsExactly("1|new", "1|new", "2|delivered", "2|delivered");
+        assertThat(queryShards(JOIN)).containsExactly("1|new|{new}", "2|delivered|{new,NULL,delivered}");
     }
 
     @Test

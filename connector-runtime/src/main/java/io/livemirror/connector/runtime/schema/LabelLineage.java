@@ -12,6 +12,7 @@ import io.livemirror.core.schema.RenamedLabel;
 import io.livemirror.core.schema.ViewBinding;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.definition.ddl.EnumColumns;
+import io.livemirror.definition.ddl.ReusedLabels;
 import io.livemirror.definition.relation.KnownEnums;
 import io.livemirror.definition.relation.LabelResolver;
 import io.livemirror.definition.relation.LabelResolver.SourceEnum;
@@ -127,11 +128,13 @@ final class LabelLineage {
 
     /** Makes the writable tables follow the edit of the mirrored tables of {@code before}. */
     static void updateWritableTables(Input input, Catalog before, CatalogEditor editor) {
+        List<EnumColumns.Migration> migrations = listMigrations(input, before);
+        ReusedLabels.updateRenames(editor, input.sourceId(), migrations);
         List<WritableTable> writableTables = before.getWorkspaces().tables().values().stream()
                 .filter(EnumColumns::hasEnum)
                 .toList();
         if (!writableTables.isEmpty()) {
-            EnumColumns columns = new EnumColumns(before, editor.getCatalog(), listMigrations(input, before));
+            EnumColumns columns = new EnumColumns(before, editor.getCatalog(), migrations);
             writableTables.forEach(table -> editor.putWritableTable(columns.followEnums(table)));
         }
     }
