@@ -123,7 +123,7 @@ public final class BindingChecker {
                             .orElse(null);
             if (problem == null && binding != null && !binding.columns().isEmpty() && source.origin() != null) {
                 problem = source.finished()
-                        ? findUnknownColumn(origin, source.id(), defaultedColumnIds)
+                        ? findUnknownColumn(origin, schema, source.id(), defaultedColumnIds)
                         : findMissingColumn(origin, binding, defaultedColumnIds);
                 problem = problem != null || source.finished()
                         ? problem
@@ -170,13 +170,20 @@ public final class BindingChecker {
     }
 
     private static @Nullable String findUnknownColumn(
-            TableOrigin origin, int sourceId, Map<String, Integer> columnIds) {
+            TableOrigin origin, TableSchema schema, int sourceId, Map<String, Integer> columnIds) {
         List<Integer> unknownIds = origin.listUnknownColumnIds(sourceId);
         return columnIds.entrySet().stream()
                 .filter(column -> unknownIds.contains(column.getValue()))
                 .map(column ->
-                        "it was finished without column \"%s\", which can have a default or an earlier name on another source; run ALTER SOURCE ... RELOAD TABLE to show NULL in its rows, or drop the mirrored column"
-                                .formatted(column.getKey()))
+                        "it was finished without column \"%s\", which can have a default or an earlier name on another source; run ALTER SOURCE ... RELOAD TABLE to show %s in its rows, or drop the mirrored column"
+                                .formatted(
+                                        column.getKey(),
+                                        schema.columns()
+                                                                .get(schema.findColumnIndex(column.getValue()))
+                                                                .defaultText()
+                                                        == null
+                                                ? "NULL"
+                                                : "the value of that source's older rows"))
                 .findFirst()
                 .orElse(null);
     }

@@ -4,9 +4,13 @@ import static io.livemirror.distribution.fixture.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.distribution.fixture.Sql;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the second shard's rows show in the columns that the first has added with a rewrite. */
 class AddedColumnTest extends TwoShardTestBase {
@@ -74,6 +78,59 @@ class AddedColumnTest extends TwoShardTestBase {
         cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(second.name()));
         assertThat(queryShards("SELECT count(origin), count(later), count(replaced) FROM item"))
                 .containsExactly("1|0|1");
+    }
+
+    @Test
+    void finishedShardFailsAValueWhoseDefaultIsGoneUntilItIsAccepted() throws Exception {
+        cluster.execute("ALTER SOURCE %s FINISH".formatted(second.name()));
+        shard.execute("""
+                ALTER TABLE item ADD added_at timestamptz DEFAULT now(), ADD origin text DEFAULT current_database(), ADD level int DEFAULT 3;
+                ALTER TABLE item ALTER added_at DROP DEFAULT, ALTER origin SET DEFAULT 'unknown', ALTER level DROP DEFAULT""");
+        waitUntilEqual(shard, "SELECT origin, level FROM item");
+        for (String name : List.of("added_at", "origin", "level")) {
+            assertRefused(name, "RELOAD TABLE to show the value");
+        }
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(second.name()));
+        assertThat(queryShards("SELECT level FROM item")).containsExactly("3", "3");
+    }
+
+    @Test
+    void rowsThatAreNewerThanADefaultDoNotConfirmIt() throws Exception {
+        cluster.execute("ALTER SOURCE %s FINISH".formatted(second.name()));
+        String migration =
+                "ALTER TABLE item ADD %1$s int; CLUSTER item USING item_pkey; ALTER TABLE item ALTER %1$s SET DEFAULT 5";
+        shard.execute("DELETE FROM item", migration.formatted("without_rows"));
+        waitUntilEqual(shard, "SELECT without_rows FROM item");
+        try (Connection readingBlocker = shard.connect();
+                Connection writer = shard.connect()) {
+            Sql.execute(readingBlocker, "BEGIN; LOCK pg_enum");
+            Sql.execute(writer, migration.formatted("with_new_row"));
+            Sql.execute(writer, "INSERT INTO item VALUES (2)");
+        }
+        waitUntilEqual(shard, "SELECT with_new_row FROM item");
+        assertRefused("without_rows", "RELOAD TABLE to show NULL");
+        assertRefused("with_new_row", "RELOAD TABLE to show NULL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void finishedShardShowsAConstantThatIsConvertedOrFormatted(boolean isOldestVersion) throws Exception {
+        Shard active = isOldestVersion ? second : shard;
+        Shard finished = isOldestVersion ? shard : second;
+        cluster.execute("ALTER SOURCE %s FINISH".formatted(finished.name()));
+        String columns = "code, label, settings, due, amount, ratio, rounded, padded, started";
+        active.execute("""
+                ALTER TABLE item ADD code text DEFAULT 0, ADD label varchar(9) DEFAULT 'v' || 1, ADD settings jsonb DEFAULT jsonb_build_object('a', 1),
+                    ADD due date DEFAULT to_date('2020', 'YYYY'), ADD amount numeric(4, 2) DEFAULT -1.005, ADD ratio real DEFAULT 0.1,
+                    ADD rounded int DEFAULT 2.5, ADD padded char(3) DEFAULT 'a', ADD started timestamp(0) DEFAULT '2020-01-01 00:00:00.6',
+                    ADD day date DEFAULT 'now'::text::date, ADD setting text DEFAULT current_setting('port')""");
+        waitUntilEqual(active, "SELECT %s FROM item".formatted(columns));
+        assertThat(queryShards("SELECT DISTINCT %s FROM item".formatted(columns)))
+                .isEqualTo(active.queryRows("SELECT %s FROM item".formatted(columns)));
+        for (String name : List.of("day", "setting")) {
+            assertThatThrownBy(() -> queryShards("SELECT %s FROM item".formatted(name)))
+                    .hasMessageContainingAll(finished.name(), name, "RELOAD TABLE");
+        }
     }
 
     @Test

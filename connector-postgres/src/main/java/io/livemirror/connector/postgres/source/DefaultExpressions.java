@@ -25,6 +25,7 @@ final class DefaultExpressions {
                 !row.getBoolean("is_not_null"),
                 expression == null ? null : findConstant(expression, row.getString("type_name")),
                 row.getBoolean("has_variable_default"),
+                true,
                 false);
     }
 

@@ -42,20 +42,21 @@ public final class DefaultSampler {
         return new Publication(publication.tables(), publication.partitions(), defaultsByOid, publication.version());
     }
 
-    /** Returns false too if the table is locked, was altered again or cannot be read. */
+    /** Returns false too if the table has no row from before the column's last DDL, is locked, was altered again or cannot be read. */
     private static boolean hasOnlyValue(
             SourceConnection connection, PublishedTable table, PublishedColumn column, String valueText)
             throws SQLException {
         String typeName =
                 connection.queryText("SELECT format_type(?::int4::oid, ?)", column.typeOid(), column.typeModifier());
-        String query =
-                "SELECT NOT EXISTS (SELECT FROM (SELECT %s FROM %s LIMIT %d) sample(stored) WHERE stored::text IS DISTINCT FROM %s::%s::text)"
-                        .formatted(
-                                SourceConnection.quoteName(column.name()),
-                                TableQueries.formatRelation(table),
-                                SAMPLE_ROW_COUNT,
-                                SourceConnection.quoteLiteral(valueText),
-                                typeName);
+        String query = """
+                SELECT (bool_and(stored::text IS NOT DISTINCT FROM %s::%s::text) AND max(age(row_xid)) >= age(%s::xid)) IS TRUE
+                FROM (SELECT %s, xmin FROM %s LIMIT %d) sample(stored, row_xid)""".formatted(
+                        SourceConnection.quoteLiteral(valueText),
+                        typeName,
+                        SourceConnection.quoteLiteral(column.rowVersion()),
+                        SourceConnection.quoteName(column.name()),
+                        TableQueries.formatRelation(table),
+                        SAMPLE_ROW_COUNT);
         try {
             connection.execute("BEGIN READ ONLY; SET LOCAL statement_timeout = '5s'; "
                     + TableLocks.formatTimeout(LOCK_TIMEOUT_MILLIS, true));

@@ -112,7 +112,8 @@ public record Publication(
      * The first recursion follows a domain to its base type, and the second finds the types whose text a value contains.
      * Only its partitions have the value that a partitioned table's older rows have in a new column. Version 18 can
      * publish stored generated columns. Others are evaluated with this role's privileges, so only if no other role
-     * controls their code.
+     * controls their code. A default is variable unless its functions only convert or format their arguments. A cast through
+     * text counts by its input function, since that of a date reads 'now'.
      */
     private static final String COLUMNS_QUERY =
             PUBLISHED_RELATIONS + """
@@ -149,8 +150,14 @@ public record Publication(
                         SELECT FROM regexp_matches(coalesce(
                             (SELECT f.adbin::text FROM pg_attrdef f WHERE f.adrelid = attrelid AND f.adnum = attnum),
                             (SELECT d.typdefaultbin::text FROM pg_type d WHERE d.oid = atttypid)),
-                            'SQLVALUEFUNCTION|COERCEVIAIO|funcid (\\d+)', 'g') node(function_oids)
-                        WHERE NOT EXISTS (SELECT FROM pg_proc c WHERE c.oid = function_oids[1]::oid AND c.provolatile = 'i')) END AS has_variable_default,
+                            'SQLVALUEFUNCTION|funcid (\\d+)|:resulttype (\\d+) :resultcollid \\d+ :coerceformat', 'g') node(oids)
+                        WHERE NOT EXISTS (
+                            SELECT FROM pg_proc c WHERE c.oid = oids[1]::oid AND (c.provolatile = 'i' OR (c.provolatile = 's' AND c.oid < 16384 AND (
+                                c.oid IN (SELECT castfunc FROM pg_cast UNION ALL SELECT oprcode FROM pg_operator) OR c.proname ~
+                                '^(to_(char|number|date|timestamp|tsvector|jsonb?)|jsonb?_build_(object|array)|concat(_ws)?|format|array_to_(string|json))$')))
+                            UNION ALL
+                            SELECT FROM pg_type t JOIN pg_proc c ON c.oid = t.typinput
+                            WHERE t.oid = oids[2]::oid AND (c.provolatile = 'i' OR t.typtype = 'e'))) END AS has_variable_default,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
                         WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels,
                    CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace OR y.typname ~ '^_?reg' THEN ARRAY(

@@ -19,8 +19,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a source's new column shows in the rows of the sources that lack it: the value that its own older rows got, or an error
- * if that is unknown. See {@link TableOrigin#unknownDefaults}.
+ * Decides what a source's new column shows in the rows of the sources that lack it: the value that its own older rows got, if those
+ * and the declared default agree on a constant, and otherwise an error. See {@link TableOrigin#unknownDefaults}.
  */
 final class ColumnDefaults {
     private final Input input;
@@ -67,13 +67,8 @@ final class ColumnDefaults {
             return null;
         }
         String value = formatMissingValue(column, column.type());
-        ColumnDefault declared = input.publication().findDefault(table, column);
-        if (value == null && declared != null && !keepsRows && isNew(column)) {
-            try {
-                value = formatValue(declared.constantText(), column.type(), column.type());
-            } catch (LivemirrorException _) {
-                // The source casts some literals that the type's input function rejects. Their value is unknown.
-            }
+        if (value == null && !keepsRows && isNew(column)) {
+            value = findDeclaredConstant(column);
         }
         return TableEditor.isDefaultTooLong(value) ? null : value;
     }
@@ -84,7 +79,7 @@ final class ColumnDefaults {
         for (PublishedColumn column : table.columns()) {
             ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
             if (target != null
-                    && (target.defaultText() == null || hasVariableValue(column))
+                    && (target.defaultText() == null || hasUnconfirmedValue(column))
                     && mirrored.oldBinding.findColumn(target.id()) == null
                     && isNew(column)
                     && !table.keyNames().contains(column.name())
@@ -130,6 +125,28 @@ final class ColumnDefaults {
     private boolean hasVariableValue(PublishedColumn column) {
         ColumnDefault declared = input.publication().findDefault(table, column);
         return declared != null && declared.isVariable();
+    }
+
+    /** Returns whether the older rows have a value that the column's current default does not show to be a constant. */
+    private boolean hasUnconfirmedValue(PublishedColumn column) {
+        ColumnDefault declared = input.publication().findDefault(table, column);
+        if (declared == null || !declared.canStoreVariable() || column.missingValue() == null) {
+            return false;
+        }
+        String constant = findDeclaredConstant(column);
+        return !declared.isDefined()
+                || declared.isVariable()
+                || (constant != null && !constant.equals(formatMissingValue(column, column.type())));
+    }
+
+    private @Nullable String findDeclaredConstant(PublishedColumn column) {
+        ColumnDefault declared = input.publication().findDefault(table, column);
+        try {
+            return declared == null ? null : formatValue(declared.constantText(), column.type(), column.type());
+        } catch (LivemirrorException _) {
+            // The source casts some literals that the type's input function rejects.
+            return null;
+        }
     }
 
     private boolean mayBeRenamed(PublishedColumn column) {
