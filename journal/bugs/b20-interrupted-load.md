@@ -16,8 +16,8 @@ schema, so a key such as `(integer, citext)` is read as several index ranges. If
 
 From feature level 4 on, a key column of a type such as `regclass` is ordered by its text, which needs no parsing. Each chunk then scans the table.
 
-**Open.** A load still restarts if its connection cannot safely parse the key's text: a nested domain whose `CHECK` another role controls, or a type without `USAGE` on its schema
-or without `>`. A `GRANT` can change those conditions during a load, and the saved last key does not record its order. Ordering them by text would then skip rows.
+So is the whole key if the connection cannot safely parse it: with a nested domain whose `CHECK` another role controls, or a type without `USAGE` on its schema or without `>`. A `GRANT` can change those
+conditions during a load, which would skip rows, so the saved last key has a further element that identifies that order.
 
 **Test.** `InterruptedLoadTest` ends the load's connections, or the stream, after each quarter of the table, under writes.
 

@@ -118,6 +118,18 @@ class InterruptedLoadTest extends MirrorTestBase {
                         .formatted(expression));
     }
 
+    /** The other owner's CHECK must not run as the mirror's role. Once the order of the texts is in use, a new owner must not change it. */
+    @Test
+    void loadResumesWithAKeyThatItMustNotParse() throws Exception {
+        shard.execute("""
+                CREATE ROLE domain_owner; CREATE DOMAIN positive AS int CHECK (VALUE > 0); ALTER DOMAIN positive OWNER TO domain_owner;
+                CREATE TABLE item (path positive[] PRIMARY KEY, body text);
+                INSERT INTO item SELECT ARRAY[n], '' FROM generate_series(1, %d) n""".formatted(ROW_COUNT));
+        assertLoadResumes("""
+                UPDATE item SET body = 'ROUND' WHERE path[1] % 200 = ROUND % 200;
+                DO $$ BEGIN IF $text$PROGRESS$text$ ~ 'chunks, [1-9]' THEN ALTER DOMAIN positive OWNER TO postgres; END IF; END $$""");
+    }
+
     @Test
     void loadResumesWithKeysThatRepeatInChildren() throws Exception {
         shard.execute("""
@@ -165,7 +177,9 @@ class InterruptedLoadTest extends MirrorTestBase {
                 String previousProgress = progress;
                 progress = queryStatus(shard, "load_progress");
                 if (!progress.equals(previousProgress)) {
-                    Sql.execute(writer, changes.replace("ROUND", Integer.toString(round++)));
+                    Sql.execute(
+                            writer,
+                            changes.replace("ROUND", Integer.toString(round++)).replace("PROGRESS", progress));
                 }
                 if (progress.matches(".*\"item\": copying.*, ([5-9]\\d\\d|\\d{4}) rows.*")
                         && !Sql.queryRows(writer, "SELECT pg_terminate_backend(pid, 10000) FROM " + pids)

@@ -196,7 +196,10 @@ final class ChangeRouter {
         try {
             KeyOrder order = keyOrders.get(prefix);
             if (order == null) {
-                order = new KeyOrder(connection, table.getMapping().source());
+                order = KeyOrder.readOrder(
+                        connection,
+                        table.getMapping().source(),
+                        prefix.getRange().upperKey());
                 keyOrders.put(prefix, order);
             }
             return order.testKeys(connection, prefix.getRange(), keys);

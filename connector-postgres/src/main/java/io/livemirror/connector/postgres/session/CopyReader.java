@@ -29,6 +29,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -106,10 +107,8 @@ final class CopyReader implements TableReader {
 
     @Override
     public boolean supportsChunks() throws SQLException {
-        return KeyOrder.isSupported(
-                connection,
-                table,
-                context.source().catalogs().getCatalog().features().hasLevel4());
+        return context.source().catalogs().getCatalog().features().hasLevel4()
+                || KeyOrder.hasTypedOrder(connection, table);
     }
 
     @Override
@@ -201,7 +200,7 @@ final class CopyReader implements TableReader {
 
     @Override
     public List<byte[]> readChunk(List<String> lowerKey, int maxRowCount, long maxByteCount) throws SQLException {
-        List<String> conditions = readKeyOrder().listHigherRanges(lowerKey);
+        List<String> conditions = readKeyOrder(lowerKey).listHigherRanges(lowerKey);
         List<byte[]> lines = readLines(conditions, maxRowCount, maxByteCount);
         // The byte limit can fall between the rows that several members have for one key.
         return table.hierarchy().hasMemberKeys()
@@ -211,14 +210,20 @@ final class CopyReader implements TableReader {
     }
 
     @Override
+    public List<String> createBound(List<String> lastKey) {
+        return Objects.requireNonNull(keyOrder).createBound(lastKey);
+    }
+
+    @Override
     public List<byte[]> readRows(List<List<String>> keys, int maxRowCount, long maxByteCount) throws SQLException {
-        String condition = keys.stream().map(readKeyOrder()::formatEquality).collect(Collectors.joining(" OR "));
+        String condition =
+                keys.stream().map(readKeyOrder(List.of())::formatEquality).collect(Collectors.joining(" OR "));
         return readLines(List.of(condition), maxRowCount, maxByteCount);
     }
 
     @Override
     public Map<List<String>, Boolean> testKeys(KeyRange range, Set<List<String>> keys) throws SQLException {
-        return readKeyOrder().testKeys(connection, range, keys);
+        return readKeyOrder(range.lowerKey()).testKeys(connection, range, keys);
     }
 
     @Override
@@ -231,9 +236,10 @@ final class CopyReader implements TableReader {
         }
     }
 
-    private KeyOrder readKeyOrder() throws SQLException {
-        if (keyOrder == null) {
-            keyOrder = new KeyOrder(connection, table);
+    /** Returns the order of {@code bound}, or the last one if that is empty. */
+    private KeyOrder readKeyOrder(List<String> bound) throws SQLException {
+        if (keyOrder == null || !keyOrder.isOrderOf(bound)) {
+            keyOrder = KeyOrder.readOrder(connection, table, bound);
         }
         return keyOrder;
     }
@@ -258,7 +264,7 @@ final class CopyReader implements TableReader {
                 break;
             }
             CopyStream copy = connection.startCopy("COPY (%s AND (%s)%s) TO STDOUT"
-                    .formatted(query, condition, readKeyOrder().formatLimit(maxRowCount - lines.size())));
+                    .formatted(query, condition, readKeyOrder(List.of()).formatLimit(maxRowCount - lines.size())));
             for (byte[] line = copy.readRow(); line != null; line = copy.readRow()) {
                 if (byteCount < maxByteCount) {
                     lines.add(line);

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The order of a table's keys on the source, which only the server can evaluate. A key is the texts of its columns. */
 public final class KeyOrder {
@@ -48,16 +49,21 @@ public final class KeyOrder {
                                OR (t.oid >= 16384 AND t.typtype = 'b' AND t.typelem = 0
                                    AND NOT EXISTS (SELECT FROM pg_operator WHERE oprname = '>' AND oprleft = t.oid AND oprright = t.oid))) END)::text""";
 
+    /** It follows the key in a bound of the order of the texts, because a GRANT can change which order a new load chooses. */
+    private static final String TEXT_ORDER_MARKER = "text order";
+
+    private final boolean isTextOrder;
     private final List<String> columnNames;
     private final List<UnaryOperator<String>> casts = new ArrayList<>();
     private final List<String> operatorSchemas = new ArrayList<>();
 
-    public KeyOrder(SourceConnection connection, PublishedTable table) throws SQLException {
+    private KeyOrder(SourceConnection connection, PublishedTable table, boolean isTextOrder) throws SQLException {
+        this.isTextOrder = isTextOrder;
         columnNames = table.keyNames().stream().map(SourceConnection::quoteName).toList();
         for (PublishedColumn column : table.listKeyColumns()) {
-            if (NameVersions.hasNames(table, column.number())) {
-                // Not every name can be parsed again, so the order is that of the texts. Each chunk then scans the
-                // table.
+            if (isTextOrder || NameVersions.hasNames(table, column.number())) {
+                // Not every name or value can be parsed again, so the order is that of the texts. Each chunk then scans
+                // the table.
                 casts.add("concat(%s) COLLATE \"C\""::formatted);
                 operatorSchemas.add("pg_catalog");
                 continue;
@@ -76,17 +82,42 @@ public final class KeyOrder {
         }
     }
 
-    /** Returns whether the connection can order keys by their texts. Earlier releases would misread a key with names. */
-    public static boolean isSupported(SourceConnection connection, PublishedTable table, boolean allowsNames)
+    /** Returns the order of {@code bound}, or that of a new load if it is empty. */
+    public static KeyOrder readOrder(SourceConnection connection, PublishedTable table, List<String> bound)
             throws SQLException {
+        return new KeyOrder(
+                connection,
+                table,
+                bound.isEmpty()
+                        ? !canParseKeys(connection, table)
+                        : bound.size() > table.keyNames().size());
+    }
+
+    /** Returns whether a new load compares all key columns by their types, as the releases below feature level 4 do. */
+    public static boolean hasTypedOrder(SourceConnection connection, PublishedTable table) throws SQLException {
+        return table.listKeyColumns().stream().noneMatch(column -> NameVersions.hasNames(table, column.number()))
+                && canParseKeys(connection, table);
+    }
+
+    private static boolean canParseKeys(SourceConnection connection, PublishedTable table) throws SQLException {
         for (PublishedColumn column : table.listKeyColumns()) {
-            if (NameVersions.hasNames(table, column.number())
-                    ? !allowsNames
-                    : Boolean.parseBoolean(connection.queryText(SUPPORT_QUERY, table.oid(), column.number()))) {
+            if (!NameVersions.hasNames(table, column.number())
+                    && Boolean.parseBoolean(connection.queryText(SUPPORT_QUERY, table.oid(), column.number()))) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Returns whether this is the order of {@code bound}. An empty bound has any order. */
+    public boolean isOrderOf(List<String> bound) {
+        return bound.isEmpty() || isTextOrder == (bound.size() > casts.size());
+    }
+
+    public List<String> createBound(List<String> key) {
+        return isTextOrder
+                ? Stream.concat(key.stream(), Stream.of(TEXT_ORDER_MARKER)).toList()
+                : key;
     }
 
     /** Returns the conditions of the index ranges that have the keys above {@code lowerKey}, in their order. */

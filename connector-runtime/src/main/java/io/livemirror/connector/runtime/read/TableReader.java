@@ -40,6 +40,11 @@ public interface TableReader extends SplitReader {
     /** Returns the rows above {@code lowerKey} in key order, until they reach one of the limits, and all rows of the last key. */
     List<byte[]> readChunk(List<String> lowerKey, int maxRowCount, long maxByteCount) throws SQLException;
 
+    /** Returns the bound of a chunk that ends with {@code lastKey}, for the later calls. It can have further elements that identify the order. */
+    default List<String> createBound(List<String> lastKey) {
+        return lastKey;
+    }
+
     /** Returns the rows of {@code keys}, until they reach one of the limits. Only a connector whose changes can omit values needs it. */
     default List<byte[]> readRows(List<List<String>> keys, int maxRowCount, long maxByteCount) throws SQLException {
         throw new UnsupportedOperationException("each change of this connector has its whole row");

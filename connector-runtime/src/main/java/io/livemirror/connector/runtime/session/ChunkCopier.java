@@ -91,7 +91,10 @@ final class ChunkCopier {
         boolean isLast = encodedRows.size() < limit && byteCount < MAX_CHUNK_BYTES;
         range = new KeyRange(
                 range.upperKey(),
-                isLast ? List.of() : rowDecoder.readKey(encodedRows.getLast()).subList(0, keyColumnCount));
+                isLast
+                        ? List.of()
+                        : reader.createBound(
+                                rowDecoder.readKey(encodedRows.getLast()).subList(0, keyColumnCount)));
         rowLimit = Math.clamp(
                 (long) encodedRows.size() * MAX_CHUNK_BYTES / (byteCount + 1), 1, Math.min(4 * limit, MAX_ROW_LIMIT));
         return encodedRows.size();
