@@ -10,6 +10,10 @@
 which only a written heartbeat does. So the rule is off while a load, a concurrent reload or a removal of rows waits (`FollowedTables.awaitsOffset`). It is also off after the message
 with which a copy of the cluster tests whether a slot is in use.
 
-**Test.** `SourceFailureTest.twoIdleSourcesOfOneServerStopWritingHeartbeats`.
+**Before version 17** a heartbeat is a transaction, so the other's also changed the snapshot. There, another snapshot at the same WAL position now causes a reading of the catalog instead of a heartbeat, and the watermark advances if
+that finds no DDL. Only refreshing the snapshot for the next heartbeat would stop the watermark beside a busy database. The stream also omits a transaction that has only others' messages, as a second source of the same database sends them.
+A heartbeat without a transaction is no option, since only a commit with an id flushes it before `wal_writer_delay`.
 
-**Cost.** An idle slot retains up to 1 MiB more. Before version 17 a heartbeat is a transaction, which changes the snapshot, so two sources still answer each other there.
+**Tests.** `SourceFailureTest.twoIdleSourcesOfOneServerStopWritingHeartbeats` and `idleSourcesDoNotAnswerTheTransactionalHeartbeatsOfTheOldestVersion`.
+
+**Cost.** An idle slot retains up to 1 MiB more. Two sources still answer each other while both slots retain more.

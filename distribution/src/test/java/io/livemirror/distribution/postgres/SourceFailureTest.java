@@ -167,6 +167,27 @@ class SourceFailureTest extends MirrorTestBase {
     }
 
     @Test
+    void idleSourcesDoNotAnswerTheTransactionalHeartbeatsOfTheOldestVersion() throws Exception {
+        Shard other = Shard.create(startMirroring(TestPostgres.OLDEST_VERSION), "idle_oldest_neighbor");
+        cluster.execute(other.formatCreateSource());
+        cluster.execute(
+                "CREATE SOURCE same_database FROM POSTGRES '%s' PUBLICATION 'mirror'".formatted(other.formatUrl()));
+        waitUntil(() -> {
+            List<String> lsn = shard.queryRows("SELECT pg_current_wal_insert_lsn()");
+            for (int count = 0; count < 5; count++) {
+                assertEqualNow(shard, "TABLE item");
+                cluster.execute(shard.formatBarrier() + "; SELECT snapshot_timestamp()");
+            }
+            assertThat(shard.queryRows("SELECT pg_current_wal_insert_lsn()")).isEqualTo(lsn);
+        });
+        // The stream has no message for DDL.
+        for (String ddl : List.of("ALTER TABLE item ADD label text DEFAULT 'a'", "ALTER TABLE item DROP label")) {
+            shard.execute(ddl);
+            assertEqualNow(shard, "TABLE item");
+        }
+    }
+
+    @Test
     void enumValueThatTakesTheOidOfALostOneIsNoRename() throws Exception {
         TestPostgres server = startMirroring(TestPostgres.NEWEST_VERSION);
         shard.execute("CREATE TYPE status AS ENUM ('open'); ALTER TABLE item ADD status status");

@@ -10,12 +10,12 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Advances the watermark of a server that has written no WAL for this source since the last heartbeat, without writing any or reading its catalog. */
+/** Advances the watermark of a server that has written no WAL for this source since the last heartbeat, without writing any. */
 final class IdleWatermark implements HeartbeatEmitter.IdleStream {
     /** Only a written heartbeat advances the slot. While it retains more WAL than this, any new WAL needs one. */
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
-    private record IdleTime(StreamState state, long micros) {}
+    private record IdleTime(StreamState state, long micros, boolean hasSameSnapshot) {}
 
     private final FollowedTables tables;
     private final SchemaWatcher watcher;
@@ -58,8 +58,8 @@ final class IdleWatermark implements HeartbeatEmitter.IdleStream {
     }
 
     @Override
-    public void recordIdleTime(StreamState state, long micros) {
-        idleTimes.offer(new IdleTime(state, micros));
+    public void recordIdleTime(StreamState state, long micros, boolean hasSameSnapshot) {
+        idleTimes.offer(new IdleTime(state, micros, hasSameSnapshot));
     }
 
     /** Runs until the session ends, and calls {@code listener} after each idle time. */
@@ -68,8 +68,16 @@ final class IdleWatermark implements HeartbeatEmitter.IdleStream {
             scope.requireActive();
             IdleTime idle = idleTimes.poll(1, TimeUnit.SECONDS);
             if (idle != null) {
+                if (!idle.hasSameSnapshot) {
+                    watcher.pollCatalog();
+                }
                 tables.runLocked(scope, () -> {
-                    if (idle.state.equals(findState())) {
+                    StreamState state = findState();
+                    // With another snapshot, the poll has read all DDL up to the idle time, and any that matters leaves
+                    // no state.
+                    if (idle.hasSameSnapshot
+                            ? idle.state.equals(state)
+                            : state != null && idle.micros > tables.getHeartbeatMicros()) {
                         tables.advanceTo(tables.getStreamOffset(), idle.micros);
                         tables.sendHeartbeat(idle.micros);
                     }

@@ -270,7 +270,8 @@ final class SchemaWatcher {
                         && canPrecede(relation, condition, next))) {
             return true;
         }
-        if (!tables.mayDiscardValues(next.publication) || messages.prefetchThrough(next.publication.version().lsn())) {
+        if (!tables.mayDiscardValues(next.publication)
+                || messages.prefetchThrough(next.publication.version().lsn())) {
             return false;
         }
         Map<String, TableMapping> retained = tables.getMappings();
@@ -287,9 +288,11 @@ final class SchemaWatcher {
     }
 
     /** Returns whether the connector has received the commit of the DDL that {@code next} has for the columns of {@code mapping}. */
-    private boolean hasReceivedDdl(TableMapping mapping, Reading next, StreamedRelation relation, int xid, MessageQueue messages)
+    private boolean hasReceivedDdl(
+            TableMapping mapping, Reading next, StreamedRelation relation, int xid, MessageQueue messages)
             throws SQLException {
-        PublishedTable later = AffectedTables.mapTablesByOid(next.publication).get(mapping.source().oid());
+        PublishedTable later = AffectedTables.mapTablesByOid(next.publication)
+                .get(mapping.source().oid());
         if (later == null || !relation.describesLaterTable(mapping, later)) {
             return false;
         }
@@ -309,7 +312,8 @@ final class SchemaWatcher {
                 .filter(table -> table.hasRelation(relation.oid))
                 .map(PublishedTable::oid)
                 .collect(Collectors.toSet());
-        UnaryOperator<PublishedTable> marker = table -> table.oid() == relation.oid || oids.contains(table.oid()) ? table.withSkippedChanges() : table;
+        UnaryOperator<PublishedTable> marker =
+                table -> table.oid() == relation.oid || oids.contains(table.oid()) ? table.withSkippedChanges() : table;
         Publication part = new Publication(
                 current.tables().stream().map(marker).toList(),
                 current.partitions().stream().map(marker).toList(),
@@ -456,6 +460,7 @@ final class SchemaWatcher {
     @Nullable
     String findSettledSnapshot() {
         return applied != null
+                        && deferredReadings.isEmpty()
                         && isAheadOfStream()
                         && !needsReconciliation()
                         && getChangeLsn() <= tables.log.getPosition().offset()

@@ -22,7 +22,7 @@ public final class HeartbeatEmitter {
     /** The stream has applied the WAL up to {@code lsn}, and the DDL that {@code snapshotText} includes. */
     public record StreamState(long lsn, String snapshotText) {}
 
-    private record Sample(long micros, boolean isWritten) {}
+    private record Sample(long micros, boolean isWritten, boolean hasSameSnapshot) {}
 
     /** A stream that needs no written heartbeat while the server still has its state. No method blocks. */
     public interface IdleStream {
@@ -30,8 +30,8 @@ public final class HeartbeatEmitter {
         @Nullable
         StreamState findState();
 
-        /** Records that the server still had {@code state} at its time {@code micros}. */
-        void recordIdleTime(StreamState state, long micros);
+        /** Records that the server's WAL still ended as in {@code state} at its time {@code micros}. Another snapshot can have DDL. */
+        void recordIdleTime(StreamState state, long micros, boolean hasSameSnapshot);
     }
 
     private final SourceConnection connection;
@@ -44,26 +44,35 @@ public final class HeartbeatEmitter {
         this.connection = connection;
         this.intervalNanos = intervalNanos;
         // A WAL sender reads only flushed WAL. Before version 17 only a commit flushes, which costs a transaction id.
-        String arguments = connection.getMajorVersion() >= 17 ? "false, %s, true" : "true, %s";
+        boolean isTransactional = connection.getMajorVersion() < 17;
+        String arguments = isTransactional ? "true, %s" : "false, %s, true";
+        // Another source's heartbeat then changes the snapshot, and the two would keep answering each other.
+        String snapshotCondition = isTransactional ? "false" : "pg_current_snapshot()::text <> $2";
         // The prefix is a secret, and other roles can see the text of a statement.
         connection.queryText("SELECT set_config('livemirror.prefix', ?, false)", slot.heartbeatPrefix());
         // With synchronized_standby_slots, a former primary sends no written heartbeat, which keeps it from looking
         // fresh.
         connection.execute("""
   PREPARE heartbeat (pg_lsn, text) AS SELECT %s,
-      CASE WHEN pg_current_wal_insert_lsn() <> $1 OR pg_current_snapshot()::text <> $2 OR current_setting('synchronized_standby_slots', true) <> ''
-      THEN pg_logical_emit_message(%s) END""".formatted(
-                        MICROSECONDS, arguments.formatted("current_setting('livemirror.prefix'), " + MICROSECONDS)));
+      CASE WHEN pg_current_wal_insert_lsn() <> $1 OR %s OR current_setting('synchronized_standby_slots', true) <> ''
+      THEN pg_logical_emit_message(%s) END,
+      pg_current_snapshot()::text = $2""".formatted(
+                        MICROSECONDS,
+                        snapshotCondition,
+                        arguments.formatted("current_setting('livemirror.prefix'), " + MICROSECONDS)));
         for (int count = 0; count < INITIAL_SAMPLE_COUNT; count++) {
-            sampleClock("SELECT " + MICROSECONDS + ", NULL");
+            sampleClock("SELECT " + MICROSECONDS + ", NULL, false");
         }
     }
 
-    /** Runs {@code sql}, whose values are the server's time and the position of a written heartbeat. */
+    /** Runs {@code sql}, whose values are the server's time, the position of a written heartbeat, and whether the snapshot is unchanged. */
     private Sample sampleClock(String sql) throws SQLException {
         long sentMicros = System.nanoTime() / 1000;
         Sample sample = connection
-                .queryRows(sql, row -> new Sample(Long.parseLong(row.getString(1)), row.getString(2) != null))
+                .queryRows(
+                        sql,
+                        row -> new Sample(
+                                Long.parseLong(row.getString(1)), row.getString(2) != null, row.getBoolean(3)))
                 .getFirst();
         clock.addSample(sentMicros, sample.micros, System.nanoTime() / 1000);
         return sample;
@@ -94,7 +103,7 @@ public final class HeartbeatEmitter {
                             : "EXECUTE heartbeat ('" + ReplicationSlot.formatLsn(state.lsn) + "', '"
                                     + state.snapshotText + "')");
             if (!sample.isWritten && state != null) {
-                stream.recordIdleTime(state, checkTimestamp(sample.micros));
+                stream.recordIdleTime(state, checkTimestamp(sample.micros), sample.hasSameSnapshot);
             }
             // The snapshot is the oldest heartbeat of all sources, so they all write theirs at the same times.
             LockSupport.parkNanos(intervalNanos - Clock.SYSTEM.getWallMicros() * 1000 % intervalNanos);

@@ -51,12 +51,15 @@ public final class ReplicationStream {
     private final long startLsn;
     private final ByteBuffer heartbeatPrefix;
     private final @Nullable MessageTranscoder transcoder;
-    private final Queue<ByteBuffer> skippedRelations = new ArrayDeque<>();
+    private final Queue<ByteBuffer> pendingMessages = new ArrayDeque<>();
     private final AtomicLong confirmedLsn = new AtomicLong();
     private long decodedLsn;
 
     /** The boundary that the last returned message has ended, or 0. */
     private long lastBoundaryLsn;
+
+    /** The value of {@link #lastBoundaryLsn} before the last Begin message. */
+    private long boundaryBeforeBeginLsn;
 
     private volatile EmptyRange emptyRange = new EmptyRange(0, 0);
     /** The end of the last commit, or of the last logical message outside a transaction, whatever its prefix. */
@@ -124,16 +127,33 @@ public final class ReplicationStream {
             ByteBuffer message = readFrame();
             // A connection receives each Relation message only once.
             if (message != null && message.get(message.position()) == 'R') {
-                skippedRelations.add(message);
+                pendingMessages.add(message);
             }
         }
     }
 
     /** Blocks for the next message. The buffer is positioned at its type, and belongs to the caller. */
     public ByteBuffer readMessage() throws SQLException {
-        if (!skippedRelations.isEmpty()) {
-            return skippedRelations.remove();
+        if (!pendingMessages.isEmpty()) {
+            return pendingMessages.remove();
         }
+        while (true) {
+            ByteBuffer message = readNextMessage();
+            if (message.get(message.position()) != 'B') {
+                return message;
+            }
+            ByteBuffer next = readNextMessage();
+            if (next.get(next.position()) != 'C') {
+                pendingMessages.add(next);
+                return message;
+            }
+            // The transaction has only others' logical messages, such as another source's heartbeat before version 17.
+            boundaries.removeLast();
+            lastBoundaryLsn = boundaryBeforeBeginLsn;
+        }
+    }
+
+    private ByteBuffer readNextMessage() throws SQLException {
         while (true) {
             ByteBuffer message = readFrame();
             if (message != null) {
@@ -241,6 +261,7 @@ public final class ReplicationStream {
     private @Nullable ByteBuffer inspectMessage(ByteBuffer message) {
         int start = message.position();
         switch (message.get(start)) {
+            case 'B' -> boundaryBeforeBeginLsn = lastBoundaryLsn;
             case 'C' -> {
                 recordLsn = message.getLong(start + 2 + Long.BYTES);
                 commitMicros = message.getLong(start + 2 + 2 * Long.BYTES) + EPOCH_MICROS;
