@@ -15,7 +15,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from network_cluster import create_network_cluster, enter_network_namespace
+from network_cluster import NetworkCluster, create_network_cluster, enter_network_namespace
 from cluster import require, run_main
 from disk_fault_history import DiskImage, enter_mount_namespace
 from fault_cluster import log_event, poll_until
@@ -32,6 +32,15 @@ def shift_write_times(disk: DiskImage, paths: list[Path], step_time_nanos: int) 
     disk.mount_image()
     require(any(path.stat().st_ctime_ns < step_time_nanos - 60 * 10**9 for path in paths if path.is_relative_to(disk.path)),
             f"set-up failed: no ctime has changed in {disk.path}")
+
+
+def kill_wrapped_nodes(cluster: NetworkCluster) -> None:
+    """A node survives the end of its unshare process, despite --kill-child."""
+    for process in cluster.processes.values():
+        if process.poll() is None:
+            for pid in Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split():
+                os.kill(int(pid), signal.SIGKILL)
+            process.wait(30)
 
 
 def main() -> tuple[bool, str]:
@@ -61,6 +70,7 @@ def main() -> tuple[bool, str]:
         wrapper.write_text(f'#!/bin/sh\nexec unshare --pid --mount-proc --kill-child "{cluster.launcher}" "$@"\n')
         wrapper.chmod(0o755)
         cluster.launcher = str(wrapper)
+        cluster.exit_stack.callback(kill_wrapped_nodes, cluster)
         cluster.start_nodes(*node_ids)
         source.ingest.send(source.generate_transaction([0]))
         if not poll_until(lambda: source.ingest.saved_sequence == len(source.log), 45):
