@@ -11,6 +11,8 @@ libfaketime does not change the kernel's file times, so the script subtracts the
 """
 
 import argparse
+import os
+import signal
 import subprocess
 import time
 from pathlib import Path
