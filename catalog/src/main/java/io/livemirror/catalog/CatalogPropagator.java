@@ -96,18 +96,18 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
 
     @Override
     public Catalog confirmCatalog() {
-        requireConfirmation(environment.getMonotonicNanos());
+        requireConfirmation(Visibility.CONFIRMED);
         return getCatalog();
     }
 
     /** Returns once this node knows every completed revocation and put-back. The calling statement can be cancelled. */
     public void confirmRights() {
-        requireConfirmation(environment.getMonotonicNanos() - RIGHTS_LEASE.toNanos());
+        requireConfirmation(Visibility.LEASED);
     }
 
     /** Like {@link #confirmRights}, but returns false after {@code timeout}. */
     public boolean tryConfirmRights(Duration timeout) {
-        return waitForConfirmation(environment.getMonotonicNanos() - RIGHTS_LEASE.toNanos(), timeout);
+        return waitForConfirmation(Visibility.LEASED, timeout);
     }
 
     /**
@@ -212,7 +212,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
 
     /** Like {@link #confirmCatalog}, but returns the known version after {@code timeout}. */
     public Catalog tryConfirmCatalog(Duration timeout) {
-        waitForConfirmation(environment.getMonotonicNanos(), timeout);
+        waitForConfirmation(Visibility.CONFIRMED, timeout);
         return getCatalog();
     }
 
@@ -254,8 +254,8 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         }
     }
 
-    private void requireConfirmation(long sinceNanos) {
-        if (!waitForConfirmation(sinceNanos, CONFIRMATION_TIMEOUT)) {
+    private void requireConfirmation(Visibility visibility) {
+        if (!waitForConfirmation(visibility, CONFIRMATION_TIMEOUT)) {
             LivemirrorException conflict = catalogs.findHistoryConflict();
             if (conflict != null) {
                 throw new LivemirrorException(
@@ -263,6 +263,14 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
                         "this node's definitions have been discarded; connect to another node (" + conflict.getMessage()
                                 + ")",
                         conflict);
+            }
+            CatalogService.UnsavedVersion unsaved = catalogs.findUnsavedVersion(visibility);
+            if (unsaved != null) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "this node cannot save catalog version %d, so it would answer without that change; free its data_directory, or connect to another node (%s)"
+                                .formatted(unsaved.version(), unsaved.error().getMessage()),
+                        unsaved.error());
             }
             LivemirrorException failure = readFailure;
             throw new LivemirrorException(
@@ -273,10 +281,11 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         }
     }
 
-    private boolean waitForConfirmation(long sinceNanos, Duration timeout) {
+    /** Waits until this node has every completed change with at least {@code visibility}. */
+    private boolean waitForConfirmation(Visibility visibility, Duration timeout) {
         long startNanos = environment.getMonotonicNanos();
-        while (storeConfirmedNanos - sinceNanos < 0
-                && !(isStoreUnavailable() && exchange.isConfirmedByMajority(sinceNanos))) {
+        long sinceNanos = startNanos - (visibility == Visibility.LEASED ? RIGHTS_LEASE.toNanos() : 0);
+        while (!isConfirmed(sinceNanos) || catalogs.findUnsavedVersion(visibility) != null) {
             long elapsedNanos = environment.getMonotonicNanos() - startNanos;
             if (elapsedNanos > timeout.toNanos() || catalogs.findHistoryConflict() != null) {
                 return false;
@@ -292,6 +301,11 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
             ThreadBudget.checkCancellation();
         }
         return catalogs.findHistoryConflict() == null;
+    }
+
+    private boolean isConfirmed(long sinceNanos) {
+        return storeConfirmedNanos - sinceNanos >= 0
+                || (isStoreUnavailable() && exchange.isConfirmedByMajority(sinceNanos));
     }
 
     @Override

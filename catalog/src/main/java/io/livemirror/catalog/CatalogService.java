@@ -36,6 +36,10 @@ public final class CatalogService {
     private volatile long restartVersion;
 
     private volatile @Nullable LivemirrorException historyConflict;
+    private volatile @Nullable UnsavedVersion unsavedVersion;
+
+    /** A stored version that this node has read, and cannot adopt because of {@code error} on its own disk. */
+    record UnsavedVersion(long version, Visibility visibility, LivemirrorException error) {}
 
     /**
      * A version that was in the object store after each of the processes {@code processIds} had started. It therefore
@@ -128,6 +132,17 @@ public final class CatalogService {
     @Nullable
     LivemirrorException findHistoryConflict() {
         return historyConflict;
+    }
+
+    /** Returns the version that this node is known to lack, if its changes have at least {@code minVisibility}. Never blocks. */
+    @Nullable
+    UnsavedVersion findUnsavedVersion(Visibility minVisibility) {
+        UnsavedVersion unsaved = unsavedVersion;
+        return unsaved != null
+                        && unsaved.version > getCatalog().version()
+                        && unsaved.visibility.compareTo(minVisibility) >= 0
+                ? unsaved
+                : null;
     }
 
     private LivemirrorException recordHistoryConflict(LivemirrorException error) {
@@ -225,7 +240,12 @@ public final class CatalogService {
             observation = new Observation(known, observed.processIds);
             return;
         }
-        writeLocalCopy(localFile, stored);
+        try {
+            writeLocalCopy(localFile, stored);
+        } catch (LivemirrorException e) {
+            unsavedVersion = new UnsavedVersion(stored.version(), Visibility.classifyChange(known, stored), e);
+            throw e;
+        }
         Catalog shared = CatalogSharing.reuseObjects(known, stored);
         observation = new Observation(shared, observed.processIds);
         listeners.forEach(listener -> listener.accept(shared));

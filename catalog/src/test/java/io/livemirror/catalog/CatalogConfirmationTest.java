@@ -14,6 +14,8 @@ import io.livemirror.protocol.transport.Transport;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -261,6 +264,29 @@ class CatalogConfirmationTest {
                 .hasMessageContaining("unknown whether it applies on nodes [1, 2]");
         isThirdConnected = true;
         third.requireVisibility(baseVersion + 1, baseVersion + 2);
+    }
+
+    @Test
+    void nodeThatCannotSaveItsStoredCommitConfirmsNoOlderVersion(@TempDir Path directory) throws IOException {
+        propagators.forEach(CatalogPropagator::close);
+        propagators.clear();
+        receivers.clear();
+        // The node is its own majority.
+        MemoryObjectStore store = new MemoryObjectStore();
+        Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+        CatalogService catalogs = new CatalogService(store, dataDirectory.resolve("catalog"));
+        CatalogPropagator propagator = CatalogPropagator.start(catalogs, new DirectTransport(1));
+        propagators.add(propagator);
+        Files.move(dataDirectory, directory.resolve("moved"));
+
+        assertThatThrownBy(() -> catalogs.update(
+                        editor -> editor.updateWorkspaces(workspaces -> workspaces.withQuota("public", 1))))
+                .hasMessageContaining("it is unknown whether");
+        assertThatThrownBy(propagator::confirmCatalog).hasMessageContaining("cannot save catalog version");
+        propagator.confirmRights();
+
+        Files.move(directory.resolve("moved"), dataDirectory);
+        assertThat(propagator.confirmCatalog()).isEqualTo(new CatalogService(store).getCatalog());
     }
 
     @Test
