@@ -113,6 +113,15 @@ final class SnapshotRulesTest extends QueryTestBase {
     }
 
     @Test
+    void fastClockDoesNotRaiseTheTimestampOfFinishedSources() {
+        cluster.insertRows(1000, 10, 0);
+        cluster.sourceClockMicros = 5000;
+        TestQueryCluster.IDS.forEach(
+                sourceId -> cluster.advanceWatermark(sourceId, SourceWatermark.FINISHED_WATERMARK));
+        assertThat(startQuery(ALL_ROWS).waitForSnapshot()).hasValue(1_005_000);
+    }
+
+    @Test
     void timestampDoesNotDecreaseWhenTheMostAdvancedReplicaIsLost() {
         cluster.insertRows(1000, 10, 0);
         cluster.advanceWatermark(1, 2000);

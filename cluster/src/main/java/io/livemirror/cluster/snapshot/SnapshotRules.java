@@ -36,6 +36,9 @@ public final class SnapshotRules {
      */
     private static final long MAX_SKEW_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
 
+    /** Delayed reports make the cluster's clock look slow. */
+    private static final long MAX_CLOCK_LEAD_MICROS = 1_000_000;
+
     private final Clock clock;
     private final SnapshotFloors floors = new SnapshotFloors();
 
@@ -96,7 +99,8 @@ public final class SnapshotRules {
         long timestampMicros = Math.max(
                 isFinished
                         ? Math.max(
-                                clock.getWallMicros(), Math.max(view.getHorizonMicros(), findLastCommit(sources, view)))
+                                getCurrentMicros(view),
+                                Math.max(view.getHorizonMicros(), findLastCommit(sources, view)))
                         : appliedMicros,
                 Math.max(floors.findReadMicros(sources), isFinished ? options.joinTimestampMicros() : Long.MIN_VALUE));
         Refused refusal = findUnreadySource(sources, timestampMicros, options, view);
@@ -112,6 +116,11 @@ public final class SnapshotRules {
                 new SnapshotFloors.Floor(isFinished ? findLastCommit(sources, view) : timestampMicros, timestampMicros),
                 view.getHorizonMicros());
         return new Accepted(timestampMicros);
+    }
+
+    /** Later snapshots are never older, so this node's clock may lead the cluster's only by {@link #MAX_CLOCK_LEAD_MICROS}. */
+    private long getCurrentMicros(WatermarkView view) {
+        return Math.min(clock.getWallMicros(), view.getClusterMicros() + MAX_CLOCK_LEAD_MICROS);
     }
 
     public static boolean hasNewerSnapshot(List<SourceDefinition> sources, long timestampMicros, WatermarkView view) {
@@ -232,7 +241,7 @@ public final class SnapshotRules {
         SnapshotFloors.Floor floor = floors.findFloor(sources, options)
                 .raiseTo(new SnapshotFloors.Floor(options.joinTimestampMicros(), options.joinTimestampMicros()));
         // A live source soon reaches a recent time of the clock. One that has not by now is not live.
-        boolean awaitsPreferred = floor.preferredMicros() > clock.getWallMicros() - MAX_AWAITED_GAP_MICROS
+        boolean awaitsPreferred = floor.preferredMicros() > getCurrentMicros(view) - MAX_AWAITED_GAP_MICROS
                 && timestampMicros >= floor.preferredMicros() - MAX_AWAITED_GAP_MICROS;
         long oldestMicros =
                 Math.max(view.getHorizonMicros(), awaitsPreferred ? floor.preferredMicros() : floor.requiredMicros());
