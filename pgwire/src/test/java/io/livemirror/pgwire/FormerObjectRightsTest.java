@@ -282,4 +282,18 @@ class FormerObjectRightsTest extends ServerTestBase {
 
         assertThat(analyst.queryRows("TABLE selected")).isEmpty();
     }
+
+    @Test
+    void stagedSourceIsNotMixedWithAnotherInAView() throws IOException {
+        client.queryRows("""
+                CREATE TABLE customer (id int PRIMARY KEY); CREATE TABLE consent (id int PRIMARY KEY);
+                CREATE SOURCE shard; CREATE SOURCE replacement WITH (staged = true);
+                CREATE VIEW selected AS SELECT id FROM customer JOIN consent USING (id); GRANT SELECT ON selected TO analyst""");
+        analyst.queryRows("SET snapshot_sources = replacement; EXPLAIN TABLE selected");
+        analyst.queryRows("SET snapshot_sources = shard, replacement");
+        assertThat(analyst.queryError("EXPLAIN TABLE selected")).startsWith("0A000");
+
+        client.queryRows("GRANT SELECT ON customer, consent TO analyst");
+        analyst.queryRows("EXPLAIN TABLE selected");
+    }
 }

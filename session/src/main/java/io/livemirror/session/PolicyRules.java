@@ -1,6 +1,7 @@
 package io.livemirror.session;
 
 import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -45,6 +46,13 @@ final class PolicyRules {
                             "snapshot_sources, excluded_sources or Trino with a policy that reads the sharded table \"%s\""
                                     .formatted(table.name()));
                 }
+                if (read.isThroughView()
+                        && mixesStagedSource(catalog, settings)
+                        && !reads.stream().allMatch(other -> isVisible(other, canReadWholeTable))) {
+                    throw LivemirrorException.createUnsupported(
+                            "snapshot_sources with a staged source beside another, and a view of the sharded table \"%s\" (select the staged source alone, or grant the view's tables)"
+                                    .formatted(table.name()));
+                }
                 if (read.isFiltering()
                         && omitsActiveSource(catalog, settings)
                         && !reads.stream().allMatch(other -> isVisible(other, canReadWholeTable))) {
@@ -64,6 +72,15 @@ final class PolicyRules {
                 .anyMatch(source -> !source.staged()
                         && (excludedNames.contains(source.name())
                                 || !(selectedNames.isEmpty() || selectedNames.contains(source.name()))));
+    }
+
+    /** A staged source's rows can satisfy a view's joins and conditions on aggregates for the rows of another source. */
+    private static boolean mixesStagedSource(Catalog catalog, SessionSettings settings) {
+        List<SourceDefinition> selected = catalog.sources().values().stream()
+                .filter(source -> settings.getValue(Settings.SNAPSHOT_SOURCES).contains(source.name())
+                        && !settings.getValue(Settings.EXCLUDED_SOURCES).contains(source.name()))
+                .toList();
+        return selected.size() > 1 && selected.stream().anyMatch(SourceDefinition::staged);
     }
 
     private static boolean isVisible(RelationRead read, Predicate<TableSchema> canReadWholeTable) {
