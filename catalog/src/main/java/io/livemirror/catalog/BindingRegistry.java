@@ -20,16 +20,20 @@ import org.jspecify.annotations.Nullable;
  *     since; empty below feature level 4
  * @param removedTableIds by source id and OID, the mirrored table that an unpublished table filled until RELOAD TABLE removed its rows;
  *     empty below feature level 4
+ * @param columnIdentities by table id; empty below feature level 4
  */
 public record BindingRegistry(
         Map<Integer, TableOrigin> origins,
         Map<String, Set<String>> droppedTables,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, ReleasedName> releasedNames,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> replacingOids,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> removedTableIds) {
-    public static final BindingRegistry EMPTY = new BindingRegistry(Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> removedTableIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ColumnIdentities> columnIdentities) {
+    public static final BindingRegistry EMPTY =
+            new BindingRegistry(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
     public BindingRegistry {
+        columnIdentities = Map.copyOf(Objects.requireNonNullElse(columnIdentities, Map.of()));
         origins = Map.copyOf(origins);
         droppedTables = Map.copyOf(droppedTables);
         releasedNames = Map.copyOf(Objects.requireNonNullElse(releasedNames, Map.of()));
@@ -80,18 +84,19 @@ public record BindingRegistry(
         Map<Integer, TableOrigin> changed = new HashMap<>(origins);
         changed.put(tableId, origin);
         changed.remove(tableId, TableOrigin.EMPTY);
-        return new BindingRegistry(changed, droppedTables, releasedNames, replacingOids, removedTableIds);
+        return new BindingRegistry(
+                changed, droppedTables, releasedNames, replacingOids, removedTableIds, columnIdentities);
     }
 
     /** Records that the table {@code name} is dropped, or that it is not if {@code excludedColumnNames} is null. */
     public BindingRegistry withDroppedTable(String name, @Nullable Set<String> excludedColumnNames) {
         Map<String, Set<String>> changed = new HashMap<>(droppedTables);
         changed.compute(name, (_, _) -> excludedColumnNames);
-        return new BindingRegistry(origins, changed, releasedNames, replacingOids, removedTableIds);
+        return new BindingRegistry(origins, changed, releasedNames, replacingOids, removedTableIds, columnIdentities);
     }
 
     public BindingRegistry withReleasedNames(Map<String, ReleasedName> names) {
-        return new BindingRegistry(origins, droppedTables, names, replacingOids, removedTableIds);
+        return new BindingRegistry(origins, droppedTables, names, replacingOids, removedTableIds, columnIdentities);
     }
 
     /** Returns a value that changes whenever a source replaces the table that fills {@code tableId}. */
@@ -104,7 +109,7 @@ public record BindingRegistry(
         oidsBySourceId.put(sourceId, oid);
         Map<Integer, Map<Integer, Integer>> changed = new HashMap<>(replacingOids);
         changed.put(tableId, Map.copyOf(oidsBySourceId));
-        return new BindingRegistry(origins, droppedTables, releasedNames, changed, removedTableIds);
+        return new BindingRegistry(origins, droppedTables, releasedNames, changed, removedTableIds, columnIdentities);
     }
 
     /** Returns the entry of {@link #removedTableIds}, or 0. */
@@ -116,14 +121,30 @@ public record BindingRegistry(
     public BindingRegistry withRemovedTables(int sourceId, Map<Integer, Integer> tableIdsByOid) {
         Map<Integer, Map<Integer, Integer>> changed = new HashMap<>(removedTableIds);
         changed.compute(sourceId, (_, _) -> tableIdsByOid.isEmpty() ? null : Map.copyOf(tableIdsByOid));
-        return new BindingRegistry(origins, droppedTables, releasedNames, replacingOids, changed);
+        return new BindingRegistry(origins, droppedTables, releasedNames, replacingOids, changed, columnIdentities);
+    }
+
+    public ColumnIdentities getColumnIdentities(int tableId) {
+        return columnIdentities.getOrDefault(tableId, ColumnIdentities.UNCHANGED);
+    }
+
+    public BindingRegistry withColumnIdentities(int tableId, ColumnIdentities identities) {
+        if (identities.equals(getColumnIdentities(tableId))) {
+            return this;
+        }
+        Map<Integer, ColumnIdentities> changed = new HashMap<>(columnIdentities);
+        changed.put(tableId, identities);
+        changed.remove(tableId, ColumnIdentities.UNCHANGED);
+        return new BindingRegistry(origins, droppedTables, releasedNames, replacingOids, removedTableIds, changed);
     }
 
     BindingRegistry withoutReplacements(int tableId) {
         Map<Integer, Map<Integer, Integer>> changed = new HashMap<>(replacingOids);
-        return changed.remove(tableId) == null
-                ? this
-                : new BindingRegistry(origins, droppedTables, releasedNames, changed, removedTableIds);
+        return (changed.remove(tableId) == null
+                        ? this
+                        : new BindingRegistry(
+                                origins, droppedTables, releasedNames, changed, removedTableIds, columnIdentities))
+                .withColumnIdentities(tableId, ColumnIdentities.UNCHANGED);
     }
 
     /** Returns the mirrored table that has replaced {@code tableId} and kept its column ids, or 0. */

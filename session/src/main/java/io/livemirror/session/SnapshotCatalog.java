@@ -2,6 +2,7 @@ package io.livemirror.session;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.ColumnIdentities;
 import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.ViewDefinition;
@@ -47,6 +48,12 @@ record SnapshotCatalog(NamedSnapshot snapshot, Catalog catalog, Catalog stored, 
 
     /** A later view or policy is written for one copy of {@code table} or for all, whichever the current catalog selects. */
     Relation.MirroredTable adaptTable(ViewDefinition view, Relation.MirroredTable table) {
+        if (!stored.views().containsKey(view.id()) && ColumnIdentities.readsOtherValues(view, stored, current)) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "%s reads a column that has been replaced since snapshot \"%s\"; query its table directly"
+                            .formatted(view.formatDescription(), snapshot.name()));
+        }
         TableDefinition later = current.tables().get(table.schema().id());
         String sourceName = later == null ? null : later.referenceSourceName();
         if (later == null

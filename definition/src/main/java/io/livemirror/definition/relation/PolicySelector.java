@@ -2,6 +2,7 @@ package io.livemirror.definition.relation;
 
 import io.livemirror.catalog.AccessControl;
 import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.ColumnIdentities;
 import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.RowSecurity;
@@ -74,7 +75,22 @@ public record PolicySelector(
                     "%s reads a relation that was created after the transaction's snapshot; repeat the transaction"
                             .formatted(view.formatDescription()));
         }
-        return ViewBindings.createRelation(planned, view);
+        return ViewBindings.createRelation(
+                planned, ColumnIdentities.readsOtherValues(view, planned, newest) ? getPlannedView(view) : view);
+    }
+
+    /** Returns the policy {@code view} as it was before a migration moved the values that it reads. */
+    private ViewDefinition getPlannedView(ViewDefinition view) {
+        ViewDefinition former = planned.views().get(view.id());
+        if (former == null
+                || !former.hasSameQuery(view)
+                || !former.referencedRelationIds().equals(view.referencedRelationIds())) {
+            throw new LivemirrorException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "%s reads a column that was replaced after the transaction's snapshot; repeat the transaction"
+                            .formatted(view.formatDescription()));
+        }
+        return former;
     }
 
     /** Returns null unless {@code view} is that of a policy. */

@@ -2,12 +2,14 @@ package io.livemirror.definition.security;
 
 import io.livemirror.catalog.AccessControl;
 import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.ColumnIdentities;
 import io.livemirror.catalog.Grant;
 import io.livemirror.catalog.Namespace;
 import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.RowSecurity;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
@@ -22,12 +24,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a role may run a query. What a view reads is checked against the view's owner. */
 public final class Privileges {
     /** A read, with the owners of its relation and of its enclosing view when it was planned. {@code viewId} is 0 outside a view. */
-    private record Requirement(RelationRead read, int relationId, int ownerId, int viewId, int viewOwnerId) {}
+    private record Requirement(
+            RelationRead read,
+            int relationId,
+            int ownerId,
+            int viewId,
+            int viewOwnerId,
+            ColumnIdentities identities,
+            TableOrigin origin) {}
 
     private final List<Requirement> requirements = new ArrayList<>();
 
@@ -57,7 +67,13 @@ public final class Privileges {
             int relationId = SearchPath.getRelationId(planned, read.relation());
             int ownerId = planned.getAccess().getOwnerId(relationId);
             requirements.add(new Requirement(
-                    read, relationId, ownerId, viewId, planned.getAccess().getOwnerId(viewId)));
+                    read,
+                    relationId,
+                    ownerId,
+                    viewId,
+                    planned.getAccess().getOwnerId(viewId),
+                    planned.bindings().getColumnIdentities(relationId),
+                    planned.bindings().getOrigin(relationId)));
             if (relationId >= firstUncommittedId
                     && relationId < WritableTable.FIRST_TEMPORARY_ID
                     && new RoleRights(planned, reader).hasRightsOf(ownerId)) {
@@ -231,7 +247,11 @@ public final class Privileges {
         switch (read.relation()) {
             case Relation.MirroredTable table -> {
                 requireColumns(
-                        rights, Objects.requireNonNull(catalog.findTableSchema(relationId)), table.schema(), read);
+                        rights,
+                        Objects.requireNonNull(catalog.findTableSchema(relationId)),
+                        table.schema(),
+                        read,
+                        columnId -> listCurrentIds(requirement, columnId, catalog));
                 requirePlannedPolicies(rights, relationId, table);
             }
             case Relation.View view -> {
@@ -241,6 +261,18 @@ public final class Privileges {
             }
             case Relation.VirtualTable _ -> {}
         }
+    }
+
+    /** Returns the columns of {@code catalog} that have the values which the requirement reads in {@code columnId}. */
+    private Set<Integer> listCurrentIds(Requirement requirement, int columnId, Catalog catalog) {
+        ColumnIdentities current = catalog.bindings().getColumnIdentities(requirement.relationId);
+        if (current.equals(requirement.identities) || !catalog.tables().containsKey(requirement.relationId)) {
+            return Set.of(columnId);
+        }
+        List<Integer> sourceIds = readSourceIds.stream()
+                .filter(id -> requirement.origin.findBinding(id) != null)
+                .toList();
+        return requirement.identities.listLaterIds(sourceIds, columnId, current);
     }
 
     /** Returns null if {@code catalog} lacks the relation. */
@@ -267,7 +299,12 @@ public final class Privileges {
         }
     }
 
-    private static void requireColumns(RoleRights rights, TableSchema current, TableSchema table, RelationRead read) {
+    private static void requireColumns(
+            RoleRights rights,
+            TableSchema current,
+            TableSchema table,
+            RelationRead read,
+            IntFunction<Set<Integer>> currentIds) {
         int tableId = current.id();
         if (rights.hasPrivilege(tableId, Grant.Privilege.SELECT)) {
             return;
@@ -278,8 +315,11 @@ public final class Privileges {
         for (String columnName : read.columnNames()) {
             // Only a hidden column such as _source has no index, and any grant on the table covers it.
             int columnIndex = table.findColumnIndex(columnName);
-            if (columnIndex >= 0) {
-                int columnId = table.columns().get(columnIndex).id();
+            if (columnIndex < 0) {
+                continue;
+            }
+            for (int columnId :
+                    currentIds.apply(table.columns().get(columnIndex).id())) {
                 // A source's drop leaves the column's grants, which no REVOKE can name any more.
                 boolean isDropped = current.findColumnIndex(columnId) < 0
                         && !columnName.startsWith(ViewExpansion.DROPPED_COLUMN_PREFIX);

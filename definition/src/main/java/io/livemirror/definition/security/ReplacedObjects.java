@@ -1,6 +1,7 @@
 package io.livemirror.definition.security;
 
 import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.ColumnIdentities;
 import io.livemirror.catalog.HiddenColumns;
 import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.core.schema.TableSchema;
@@ -9,6 +10,7 @@ import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether what a query reads in one catalog is what the rights of another catalog were granted on. */
@@ -58,11 +60,16 @@ final class ReplacedObjects {
         TableSchema visible = HiddenColumns.removeFrom(currentTable);
         TableSchema formerlyVisible =
                 HiddenColumns.removeFrom(Objects.requireNonNull(planned.findTableSchema(table.id())));
+        ColumnIdentities identities = planned.bindings().getColumnIdentities(table.id());
+        ColumnIdentities currentIdentities = current.bindings().getColumnIdentities(table.id());
+        Set<Integer> sourceIds =
+                identities.equals(currentIdentities) ? Set.of() : ColumnIdentities.listSourceIds(planned, table.id());
         return table.columns().stream()
                 .filter(column -> read.columnNames().contains(column.name()))
                 // A view can read a column that was hidden already.
-                .filter(column ->
-                        formerlyVisible.findColumnIndex(column.id()) >= 0 && visible.findColumnIndex(column.id()) < 0)
+                .filter(column -> formerlyVisible.findColumnIndex(column.id()) >= 0
+                        && identities.listLaterIds(sourceIds, column.id(), currentIdentities).stream()
+                                .anyMatch(id -> visible.findColumnIndex(id) < 0))
                 .map(column -> "column " + column.name() + " of table " + table.name())
                 .findFirst()
                 .orElse(null);

@@ -95,6 +95,58 @@ class MovedRightsTest extends MirrorTestBase {
         assertThat(queryMirror(shard, "TABLE old_wage")).containsExactly("1");
     }
 
+    @Test
+    void earlierSnapshotFollowsTheColumnsThatShardsHaveMoved() throws Exception {
+        List<Shard> shards = List.of(shard, createShard());
+        for (Shard source : shards) {
+            for (String name : List.of("renamed", "filtered", "replaced", "swapped")) {
+                source.execute("""
+                        CREATE TABLE %1$s (id int PRIMARY KEY, %1$s_secret text, %1$s_note text);
+                        INSERT INTO %1$s VALUES (1, 'secret', 'public')""".formatted(name));
+            }
+            cluster.execute(source.formatCreateSource());
+            assertEqualAfterLoad(source, "SELECT 1 FROM renamed, filtered, replaced, swapped");
+        }
+        cluster.execute("""
+                CREATE USER ana; GRANT SELECT ON filtered, swapped TO ana; GRANT SELECT (renamed_note) ON renamed TO ana;
+                ALTER TABLE filtered ENABLE ROW LEVEL SECURITY; CREATE POLICY public_rows ON filtered USING (filtered_note = 'public')""");
+        cluster.execute("CREATE SNAPSHOT unmigrated");
+        try (Connection inSnapshot = cluster.connect(1);
+                Connection inTransaction = cluster.connect(1)) {
+            Sql.execute(inSnapshot, "SET ROLE ana; SET snapshot_name = unmigrated");
+            Sql.execute(inTransaction, "SET ROLE ana");
+            Sql.execute(inTransaction, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT snapshot_timestamp()");
+            for (Shard source : shards) {
+                source.execute("""
+                        ALTER TABLE renamed DROP renamed_secret; ALTER TABLE renamed RENAME renamed_note TO renamed_secret;
+                        ALTER TABLE filtered DROP filtered_secret; ALTER TABLE filtered RENAME filtered_note TO filtered_secret;
+                        ALTER TABLE replaced DROP replaced_secret, ADD replaced_secret text;
+                        ALTER TABLE swapped RENAME swapped_secret TO x; ALTER TABLE swapped RENAME swapped_note TO swapped_secret;
+                        ALTER TABLE swapped RENAME x TO swapped_note""");
+                assertEqualAfterLoad(
+                        source,
+                        "SELECT renamed_secret, filtered_secret, replaced_secret, swapped_secret FROM renamed, filtered, replaced, swapped");
+            }
+            cluster.execute(
+                    "CREATE VIEW later AS SELECT renamed_secret FROM renamed; GRANT SELECT ON replaced, later TO ana");
+
+            for (Connection reader : List.of(inSnapshot, inTransaction)) {
+                assertThat(
+                                Sql.queryRows(
+                                        reader,
+                                        "SELECT DISTINCT renamed_note, filtered_note, swapped_note FROM renamed, filtered, swapped"))
+                        .containsExactly("public|public|public");
+                assertThatThrownBy(() -> Sql.execute(reader, "SELECT renamed_secret FROM renamed"))
+                        .hasMessageContaining("permission denied");
+            }
+            assertThatThrownBy(() -> Sql.execute(inSnapshot, "SELECT replaced_secret FROM replaced"))
+                    .hasMessageContaining("dropped or replaced");
+            assertThatThrownBy(() -> Sql.execute(inSnapshot, "TABLE later")).hasMessageContaining("has been replaced");
+        } finally {
+            cluster.execute("DROP SNAPSHOT unmigrated");
+        }
+    }
+
     private static void assertDenied(String script) {
         assertThatThrownBy(() -> cluster.execute(script)).hasMessageContaining("permission denied");
     }

@@ -1,6 +1,7 @@
 package io.livemirror.connector.runtime.schema;
 
 import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.ColumnIdentities;
 import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.connector.runtime.schema.PublicationReconciler.CopyFinder;
 import io.livemirror.core.schema.ViewBinding;
@@ -66,6 +67,17 @@ final class ColumnLineage {
                                 : reference)
                         .toList())));
             }
+        }
+    }
+
+    /** Lets a query on an earlier catalog tell which columns the present grants and policies mean. */
+    void updateIdentities(CatalogEditor editor, int tableId, int sourceId) {
+        if (mirrored.catalog.features().hasLevel4()) {
+            ColumnIdentities identities = editor.getBindings()
+                    .getColumnIdentities(tableId)
+                    .withMoves(
+                            sourceId, movedIds, reusedIds, id -> mirrored.findColumn(id) != null, editor::allocateId);
+            editor.setBindings(editor.getBindings().withColumnIdentities(tableId, identities));
         }
     }
 

@@ -215,6 +215,7 @@ final class TableReconciler {
             matcher.getLineage().addNewSuccessor(column.name(), columnIds.getOrDefault(column.number(), 0));
         }
         matcher.getLineage().updateViews(catalog, tableId, input.sourceId(), input.copyFinder());
+        matcher.getLineage().updateIdentities(catalog, tableId, input.sourceId());
         succession.updateReferences(tableId);
         predecessorIds.forEach(id -> OrphanedTables.awaitRename(catalog, input.sourceId(), tableId, id));
         TableMapping mapping = new TableMapping(
