@@ -27,6 +27,17 @@ No node can decide that case. Take two histories: a stopped cluster restarts; or
 source database are the same in both. The first must continue with its slot, since a restart may need no operator, so the second does too. Only the operator
 knows the difference, and `livemirror node --confirm-copy` now records it in the clone's store (`NodeRegistrationTest.cloneThatLooksLikeItsOriginalIsACopyOnceConfirmed`).
 
+**The slot as evidence.** A slot that another cluster uses, or has advanced, would prove a copy. Both were tried on real nodes:
+
+| The original, when the clone starts | The slot | Result |
+| --- | --- | --- |
+| Runs, on an idle database. The clone lacked its record of the mount, so nothing else revealed it. | The original had advanced it while the clone started, in both runs. | The existing check of the saved position stopped the clone, and the original continued. |
+| Has stopped, as in the script | `active`, both positions and `inactive_since` are exactly those after the original's stop. The script prints them. | The clone takes it. |
+
+So the slot helps only once the original has run since the copy. Before that, the script's two images are equal byte for byte, and the one that starts first has the
+original's name, path and address. Exchanging the two files changes no input of any node, and turns the script into a plain restart beside an unused copy.
+Only the device number has changed, as it can in any reboot. Every rule that passes the script therefore pauses that restart too.
+
 **Rejected.** Copying the slot on doubt would leave one behind after each reboot, which retains WAL until the server's disk is full. SCSI
 and other NVMe ids can belong to the attachment. The machine's id, its host name or the device alone change whenever a container is rescheduled, and each false
 alarm costs a reload of every PostgreSQL source.

@@ -139,6 +139,9 @@ class UpgradeHistory:
         node_id = self.random.choice([node_id for node_id in self.cluster.processes if node_id != excluded_id])
         launcher = LAUNCHER if self.random.choice(list(self.cluster.processes)) in self.upgraded_ids else EARLIER_LAUNCHER
         status, output = self.cluster.run_http_command(node_id, *arguments, launcher=launcher)
+        if status != 0 and "add --current-disks" in output:
+            # No operation restarts a node on an old copy of its disk.
+            status, output = self.cluster.run_http_command(node_id, *arguments, "--current-disks", launcher=LAUNCHER)
         require(status == 0, f"{arguments=} failed on {node_id=} with {launcher=}: {output}")
         return output
 

@@ -18,6 +18,8 @@ from cluster import create_temporary_directory, get_micros, run_main, wait_until
 from fault_cluster import FaultCluster, create_fault_cluster, log_event
 from postgres_source import Database, Server
 
+SLOT_QUERY = "SELECT active, confirmed_flush_lsn, restart_lsn, inactive_since FROM pg_replication_slots"
+
 
 def run_program(*arguments: object) -> None:
     subprocess.run([str(argument) for argument in arguments], check=True)
@@ -49,6 +51,8 @@ def main() -> tuple[bool, str]:
         original.execute_sql(1, f"CREATE SOURCE shard_1 FROM POSTGRES '{database.format_url()}' PUBLICATION 'mirror'")
         wait_until(lambda: original.query_at(1, get_micros(), "SELECT id FROM t").rows == [("1",)], "table t is loaded")
         original.kill_nodes(1, signal_number=signal.SIGTERM)
+        wait_until(lambda: database.execute_sql(SLOT_QUERY)[0][0] == "f", "the original's WAL sender ends")
+        log_event(f"slot after the original's stop: {database.execute_sql(SLOT_QUERY)}")
         run_program("umount", original.directory)
         run_program("cp", "--sparse=always", directory / "original.img", directory / "clone.img")
         run_program("mount", "-o", "loop", directory / "original.img", original.directory)
@@ -64,6 +68,7 @@ def main() -> tuple[bool, str]:
                 image = image.rename(directory / "original.img")
             run_program("mount", "-o", "loop", image, clone.directory)
             clone_cleanup.callback(run_program, "umount", "--lazy", clone.directory)
+            log_event(f"slot before the clone's start: {database.execute_sql(SLOT_QUERY)}")
             clone.start_nodes(1)
             clone.wait_for_sql(1)
             (insert_lsn,), = database.execute_sql("INSERT INTO t VALUES (2)", "SELECT pg_current_wal_lsn()")
